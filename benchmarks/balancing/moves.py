@@ -9,6 +9,8 @@ nothing, and shows what the same figures are by chance. With --cluster it uses a
 The run's progress is the clock of its slowest worker, which GVT follows. For the 0.4 s after a move begins:
   stall  is the longest time for which that clock stood still;
   lost   is how much longer it took to advance as far as it had in the 0.4 s before.
+Tiles go to workers at random, which spoils the placement and adds to `lost`, however cheap the move. So compare a share with
+a very small one.
 """
 
 import argparse

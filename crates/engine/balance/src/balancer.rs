@@ -15,7 +15,7 @@ use crate::planner::draft::{Draft, Limits};
 use crate::planner::grid::{GridPlanner, Outlook, bearing};
 use crate::planner::links::Links;
 use crate::planner::{diffusion, memory, workers};
-use crate::{Host, Metric, Move, NoRoom, Speed, WorkerLoad};
+use crate::{Host, Metric, Move, NoRoom, Placement, Speed, WorkerLoad};
 
 /// A period lasts until some worker has done this much work that counts, or less if workers share cores. While
 /// GVT creeps, single reports hold a few bursts and nothing else, and moves would only slow it further.
@@ -25,8 +25,11 @@ const PERIOD_NS: f64 = 50e6;
 const LEAST_TOLERANCE: f64 = 0.05;
 const TOLERANCE_FOR_NOISE: f64 = 4.0;
 const GREATEST_TOLERANCE: f64 = 0.25;
-/// On a lattice, what the scatter leaves uneven between workers soon passes, and a busy tile takes milliseconds to move.
+/// On a lattice, what is uneven between workers soon passes, and a busy tile takes milliseconds to move.
 const LEAST_TOLERANCE_ON_A_LATTICE: f64 = 0.25;
+/// Workers in a torus have four neighbours, and any move gives them more. That costs more than it saves, unless a worker is
+/// this far over. `journal/jumping-spots.md` has the figures.
+const LEAST_TOLERANCE_IN_A_TORUS: f64 = 0.6;
 /// The most that a worker spends on diffusion's moves, as a part of its time. It bounds the dip that they cause.
 const MOVING_SHARE: f64 = 0.3;
 /// A smoothed estimate is out by about this many times its usual change in a period.
@@ -185,7 +188,12 @@ impl Balancer {
             Planner::Diffusion(links) => {
                 let worker_noise = self.worker_noise.observe(&before.worker_times(), &draft.worker_times());
                 let time_each_ns = period_ns * self.capacity.cores_each(topology);
-                diffuse(&mut draft, links, [machine_noise, worker_noise], time_each_ns);
+                let least = match (graph.knowledge, self.settings.placement) {
+                    (Knowledge::Lattice, Placement::Compact) => LEAST_TOLERANCE_ON_A_LATTICE,
+                    (Knowledge::Lattice, _) => LEAST_TOLERANCE_IN_A_TORUS,
+                    _ => 0.0,
+                };
+                diffuse(&mut draft, links, [machine_noise, worker_noise], least, time_each_ns);
                 draft.owners
             }
         }
@@ -193,7 +201,13 @@ impl Balancer {
 }
 
 /// Evens out the machines, and then the workers of each.
-fn diffuse(draft: &mut Draft, links: &mut Links, noises: [f64; 2], time_each_ns: f64) {
+fn diffuse(
+    draft: &mut Draft,
+    links: &mut Links,
+    noises: [f64; 2],
+    least_for_workers: f64,
+    time_each_ns: f64,
+) {
     let [for_machines, for_workers] =
         noises.map(|noise| (LEAST_TOLERANCE + TOLERANCE_FOR_NOISE * noise).min(GREATEST_TOLERANCE));
     // Moves may take no more time than the overload that they are to mend is costing.
@@ -208,6 +222,5 @@ fn diffuse(draft: &mut Draft, links: &mut Links, noises: [f64; 2], time_each_ns:
     if machines.any(|(time, &is_saturated)| time > limit && is_saturated) {
         diffusion::spread(draft, links, for_machines, diffusion::LINKING_OVERLOAD);
     }
-    let least = if draft.graph.knowledge == Knowledge::Lattice { std::env::var("TRIAL_TOLERANCE").map_or(LEAST_TOLERANCE_ON_A_LATTICE, |it| it.parse().unwrap()) } else { 0.0 };
-    workers::even_out(draft, for_workers.max(least));
+    workers::even_out(draft, for_workers.max(least_for_workers));
 }

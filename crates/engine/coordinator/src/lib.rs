@@ -33,6 +33,7 @@ mod incumbent;
 mod job;
 mod members;
 mod model_info;
+mod moving;
 mod outbox;
 mod outlook;
 mod pace;

@@ -11,6 +11,7 @@ use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use super::context::{EpochEnd, JobContext};
 use super::gvt::Gvt;
+use super::moving::Moving;
 use super::outlook::Outlook;
 use super::pace::PaceController;
 use super::planning::{Plan, PlanRequest, Planner, Planning};
@@ -18,6 +19,7 @@ use super::ratings::Ratings;
 use crate::Effect;
 
 /// A round wakes every worker and costs every machine some packets, so the more there are, the less often it comes.
+const LEAST_INTERVAL: Duration = Duration::from_millis(3);
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
 const INTERVAL_PER_MACHINE: Duration = Duration::from_micros(360);
 const GREATEST_INTERVAL: Duration = Duration::from_millis(40);
@@ -63,17 +65,12 @@ pub struct Rounds {
     owners: Vec<WorkerId>,
     planning: Planning,
     ratings: Ratings,
-    /// They go with the next poll that may carry any.
-    moves: Vec<Move>,
+    moving: Moving,
     /// The greatest horizon of any worker, as of the last round.
     furthest: Time,
     measured_at: Duration,
     respite_until: Duration,
     churned_at: Duration,
-}
-
-fn trial(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
 
 impl Rounds {
@@ -107,7 +104,7 @@ impl Rounds {
                 has_inputs: false,
             }),
             ratings: Ratings::default(),
-            moves: Vec::new(),
+            moving: Moving::default(),
             furthest: work.gvt,
             measured_at: now,
             respite_until: now,
@@ -188,13 +185,17 @@ impl Rounds {
         let interval = MEASURE_INTERVAL.max(
             MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32 + MEASURE_INTERVAL_PER_WORKER * self.workers,
         );
-        let may_move = may_move && !self.ends_at(gvt);
         let pace = self.pace.pace();
-        let moves = if may_move && gvt <= self.end { self.take_wave() } else { Vec::new() };
         // Moves blur a measurement, so it waits for them. But they may be held up, and memory must not go unwatched.
-        let is_settled = self.moves.is_empty() && self.is_everyone_home;
+        let is_settled = self.moving.is_idle() && self.is_everyone_home;
         let due = self.respite_until.max(self.measured_at + interval)
             + if is_settled { Duration::ZERO } else { LONGEST_LANDING };
+        let moves = match may_move && !self.ends_at(gvt) && gvt <= self.end {
+            false => Vec::new(),
+            // They may be for the sake of memory, and the next plan takes this one to have been carried out.
+            true if now >= due => self.moving.take_all(),
+            true => self.moving.take_wave(&self.owners, self.workers, self.is_everyone_home),
+        };
         let measure =
             self.is_closed || (now >= due && moves.is_empty() && matches!(self.planning, Planning::Idle(_)));
         if measure {
@@ -241,7 +242,7 @@ impl Rounds {
         self.furthest = report.furthest;
         context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
-        let interval = (Duration::from_millis(trial("TRIAL_ROUND_MS", 3)) + INTERVAL_PER_WORKER * self.workers)
+        let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers)
             .max(INTERVAL_PER_MACHINE * self.machines as u32)
             .min(GREATEST_INTERVAL);
         let is_awaited =
@@ -260,7 +261,7 @@ impl Rounds {
             self.ratings.tell_if_due(epoch, self.is_closed, context);
         }
         // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
-        let may_churn = self.settings.churn > 0.0 && self.still_rounds < 2 && self.moves.is_empty();
+        let may_churn = self.settings.churn > 0.0 && self.still_rounds < 2 && self.moving.is_idle();
         if may_churn && context.now >= self.churned_at + self.settings.churn_interval {
             self.churned_at = context.now;
             self.churn();
@@ -315,28 +316,11 @@ impl Rounds {
         match moves.filter(|_| !self.is_closed) {
             None => {}
             // Moves that are waiting now are churn, or have been held up. Either takes the place of a rebalance.
-            Some(Ok(_)) if !self.moves.is_empty() => {}
-            Some(Ok(moves)) => self.moves = moves,
+            Some(Ok(_)) if !self.moving.is_idle() => {}
+            Some(Ok(moves)) => self.moving = Moving::new(moves),
             Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string())),
         }
         Ok(())
-    }
-
-    /// Each worker gives and takes only a few tiles in a round, and a wave waits for the last to land.
-    fn take_wave(&mut self) -> Vec<Move> {
-        let most = (self.owners.len() as u64 / u64::from(self.workers) / trial("TRIAL_WAVES", 0).max(1)).max(1);
-        if trial("TRIAL_WAVES", 0) == 0 {
-            return std::mem::take(&mut self.moves);
-        }
-        let mut counts = vec![[0; 2]; self.workers as usize];
-        let has_room = |shift: &mut Move| {
-            let (from, to) = (self.owners[shift.tile as usize] as usize, shift.to as usize);
-            let has_room = self.is_everyone_home && counts[from][0] < most && counts[to][1] < most;
-            counts[from][0] += u64::from(has_room);
-            counts[to][1] += u64::from(has_room);
-            has_room
-        };
-        self.moves.extract_if(.., has_room).collect()
     }
 
     /// Moves a run of tiles, chosen at random, each to a worker some way along from its owner.
@@ -346,6 +330,6 @@ impl Rounds {
         let chosen = (0..(tiles as f64 * self.settings.churn).ceil() as u64)
             .map(|offset| (draw % tiles + offset) % tiles);
         let to = |tile: u64| (self.owners[tile as usize] + shift) % self.workers;
-        self.moves = chosen.map(|tile| Move { tile: tile as u32, to: to(tile) }).collect();
+        self.moving = Moving::new(chosen.map(|tile| Move { tile: tile as u32, to: to(tile) }).collect());
     }
 }

@@ -128,6 +128,19 @@ fn moves_wait_neither_for_a_distant_worker_nor_for_a_long_tick() {
 }
 
 #[test]
+fn moves_go_in_waves_and_hold_nobody() {
+    let moves = vec![SHIFT, Move { tile: 1, to: 1 }];
+    for (tiles_at_home, least_rounds) in [(2, 1), (1, 50)] {
+        let mut rig = Rig { moves: moves.clone(), tiles_at_home, ..Rig::new() };
+        let polls = Vec::from_iter((0..300).map(|_| rig.round()));
+        let waves = Vec::from_iter(polls.iter().filter(|poll| !poll.moves.is_empty()));
+        assert_eq!(Vec::from_iter(waves.iter().map(|poll| &poll.moves[..])), [&moves[..1], &moves[1..]]);
+        assert!((least_rounds..3 * least_rounds).contains(&(waves[1].round - waves[0].round)));
+        assert!(polls.is_sorted_by_key(|poll| poll.pace.window));
+    }
+}
+
+#[test]
 fn an_epoch_winds_down_though_a_worker_has_run_to_the_end() {
     assert!(Rig::new().soon(|rig| {
         rig.round();
