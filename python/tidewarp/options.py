@@ -50,6 +50,7 @@ class AssignOptions(UnattendedOptions, total=False):
     from_: StrPath
     project: StrPath
     counts: StrPath
+    journeys: StrPath
     skim_minutes: int
     keep_iterations: bool
 
@@ -71,6 +72,7 @@ class VerdictOptions(UnattendedOptions, total=False):
 
 
 class CompareOptions(VerdictOptions, total=False):
+    capacities: float | str
     maps: bool
     skim_minutes: int
 

@@ -11,6 +11,7 @@ mod measure;
 mod new_folder;
 mod rank;
 mod terms;
+mod validate;
 
 use std::path::PathBuf;
 
@@ -25,6 +26,8 @@ pub enum TrafficCommand {
     Import(Box<import::Options>),
     /// Lets drivers choose their routes, until hardly any could arrive sooner by another
     Assign(Box<assign::Options>),
+    /// Sets a study against counts and observed journey times, and says which of the usual criteria it meets
+    Validate(validate::Options),
     /// Adjusts a study's demand to traffic counts, and reports the fit before and after
     Calibrate(Box<calibrate::Options>),
     /// Shows what a road project changes, against a study that `assign` made
@@ -43,6 +46,7 @@ impl Commands for TrafficCommand {
             Self::Example(options) => example::example(&options),
             Self::Import(options) => import::import(&options),
             Self::Assign(options) => assign::assign(&options, models),
+            Self::Validate(options) => validate::validate(&options, models),
             Self::Calibrate(options) => calibrate::calibrate(&options, models),
             Self::Measure(options) => measure::measure(&options, models),
             Self::Compare(options) => compare::compare(&options, models),
@@ -85,10 +89,13 @@ impl Commands for TrafficCommand {
     }
 }
 
-fn share(text: &str) -> Result<f64, &'static str> {
+fn fraction(text: &str) -> Option<f64> {
     let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
-    let share = number.trim().parse::<f64>().ok().map(|number| number / whole);
-    share
+    number.trim().parse::<f64>().ok().map(|number| number / whole)
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    fraction(text)
         .filter(|share| (0.0..=1.0).contains(share))
         .ok_or("expected a share of up to 100%, such as 30% or 0.3")
 }
