@@ -31,6 +31,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [relay](relay.md) | How can the cost of frames follow machines, and not pairs of workers? |
 | [slow-machines](slow-machines.md) | Why did the first planners fail where workers share cores? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
+| [jumping-spots](jumping-spots.md) | Why did the balancer lose on one machine, and what of agents that share cores? |
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
 | [unpaced-collapse](unpaced-collapse.md) | Why did the benchmark of heavy rollback stop finishing, and recover from nothing? |
 | [borders](borders.md) | Which LPs share a tile? |

@@ -22,6 +22,10 @@ impl Writer {
         self.plain.extend_from_slice(bytemuck::bytes_of(value));
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.plain.reserve(bytes);
+    }
+
     pub fn count(&mut self, count: usize) {
         self.value(&(count as u32));
     }

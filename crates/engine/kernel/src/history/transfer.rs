@@ -3,22 +3,34 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
+use bytemuck::{Pod, Zeroable};
 use tidewarp_model::{Changes, Journal, JournalMark, Model, QueueChange, TileId, Time};
 
 use super::{Chain, Entry, History, LateWork};
 use crate::codec::{Garbled, Reader, Writer};
 use crate::lps::Lps;
 
-/// Some executed events, and the time that they took.
-#[derive(Clone, Copy, Default)]
+/// Events that take longer than this cost more to run again than their history costs to send. See `journal/migration.md`.
+const DEAREST_REPLAY_NS: f32 = 1000.0;
+
+/// Some executed events, and what they took.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
 pub struct Effort {
-    pub events: u64,
+    pub events: u32,
     ns: f32,
+    /// How many more events they sent than they used up, in the visits where they did.
+    growth: i64,
 }
 
 impl Effort {
     pub fn ns_per_event(self) -> f32 {
         self.ns / self.events.max(1) as f32
+    }
+
+    /// To run a burst again would take memory for its messages, for which the new owner has kept no room.
+    pub fn is_cheap_to_repeat(self) -> bool {
+        self.ns_per_event() <= DEAREST_REPLAY_NS && self.growth <= self.events.into()
     }
 }
 
@@ -34,7 +46,8 @@ impl<M: Model> History<M> {
         visits.retain(|&(tile, _)| is_leaving(tile));
         for visit in self.visits.iter_mut().filter(|visit| is_leaving(visit.tile)) {
             let (effort, events) = (efforts.entry(visit.tile).or_default(), take(&mut visit.survivors));
-            effort.events += u64::from(events);
+            effort.events += events;
+            effort.growth += if events > 0 { visit.growth.max(0) } else { 0 };
             effort.ns += events as f32 * visit.ns_per_event;
         }
         (LateWork { log: &self.log, time: gvt, visits }, efforts)
@@ -55,7 +68,7 @@ impl<M: Model> History<M> {
         &mut self,
         tile: TileId,
         lps: &mut Lps<M>,
-        ns_per_event: f32,
+        effort: Effort,
         reader: &mut Reader,
     ) -> Result<(), Garbled> {
         let (mut journal, mut latest) = (Journal::default(), 0);
@@ -65,10 +78,10 @@ impl<M: Model> History<M> {
             let is_possible = !{ done.event }.is_anti() && done.event.time < Time::MAX;
             let index = lps.ids.find(done.event.lp).filter(|_| is_possible).ok_or(Garbled)?;
             self.append(lps.chain(index), &done, journal.all());
-            latest = latest.max(done.event.time);
+            (latest, self.new_growth) = (latest.max(done.event.time), effort.growth);
             Ok(())
         });
-        self.end_visit(tile, latest, ns_per_event);
+        self.end_visit(tile, latest, effort.ns_per_event());
         outcome
     }
 

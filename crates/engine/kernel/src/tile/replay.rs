@@ -14,6 +14,8 @@ use crate::history::Done;
 
 /// In place of the distance back to an event's sender. The event itself follows.
 const WHOLE: u32 = 0;
+/// That word, and what rounds the event up to whole words.
+const MOST_FRAMING_BYTES: usize = 7;
 /// A sender that is pushed out of the table only costs bytes, so the table has no chains.
 const PLACES_FOR_A_SENDER: usize = 4;
 
@@ -36,6 +38,10 @@ pub fn encode_script<E: Pod + Ord>(script: &[Line<E>], pending: &[Envelope<E>], 
     let mask = senders.len() - 1;
     writer.count(script.len());
     writer.count(pending.len());
+    // A flood of pending events must not have the buffer double.
+    writer.reserve(
+        script.len() * size_of::<u32>() + pending.len() * (size_of::<Envelope<E>>() + MOST_FRAMING_BYTES),
+    );
     let mut write = |event: &Envelope<E>, fingerprint: u64, earlier: &[Line<E>], senders: &[u32]| {
         let sender = senders[fingerprint as usize & mask] as usize;
         if !event.is_anti() && earlier.get(sender).is_some_and(|it| it.sent_sum == fingerprint) {

@@ -14,8 +14,6 @@ use crate::pending::annihilate;
 
 const SAVED: u8 = 0;
 const LIVE: u8 = 1;
-/// Events that take longer than this cost more to run again than their history costs to send. See `journal/migration.md`.
-const DEAREST_REPLAY_NS: f32 = 1000.0;
 
 /// A tile as a sequential run would have it at one time.
 struct Past<'a, M: Model> {
@@ -118,7 +116,7 @@ impl<M: Model> Tile<M> {
         let (ns_per_event, pending) = (effort.ns_per_event(), self.pending.take_all());
         let (mut copied, mut script) = (Vec::new(), Vec::new());
         late.walk_back(self.id, |done, changes| {
-            if ns_per_event > DEAREST_REPLAY_NS {
+            if !effort.is_cheap_to_repeat() {
                 return copied.push((done, changes));
             }
             let line = Line::of(done);
@@ -128,14 +126,14 @@ impl<M: Model> Tile<M> {
         });
         copied.reverse();
         script.reverse();
-        let committed = effort.events - (copied.len() + script.len()) as u64;
+        let committed = u64::from(effort.events) - (copied.len() + script.len()) as u64;
         self.meter.committed_events += committed;
         self.meter.committed_ns += (committed as f32 * ns_per_event) as u64;
 
         encode_core(self.id, &self.sums, self.lps.snapshot(), &[], writer);
         // Compression goes by words, so the tag is made a whole one.
         writer.value(&[LIVE, 0, 0, 0]);
-        writer.value(&ns_per_event);
+        writer.value(&effort);
         History::encode(&copied, writer);
         encode_script(&script, &pending, writer);
         drop(pending);
@@ -164,9 +162,9 @@ impl<M: Model> Tile<M> {
             tile.take_pending(&reader.value()?)?;
         }
         if reader.value::<u8>()? == LIVE {
-            let (_, ns_per_event): ([u8; 3], f32) = (reader.value()?, reader.value()?);
-            scratch.history.adopt(id, &mut tile.lps, ns_per_event, reader)?;
-            tile.replay(ns_per_event, reader, scratch)?;
+            let (_, effort): ([u8; 3], Effort) = (reader.value()?, reader.value()?);
+            scratch.history.adopt(id, &mut tile.lps, effort, reader)?;
+            tile.replay(effort.ns_per_event(), reader, scratch)?;
             tile.orphans = reader.list()?;
             tile.meter = reader.value()?;
             for rows in &mut tile.rows {
