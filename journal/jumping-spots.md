@@ -32,4 +32,17 @@ where three agents took 11.4 s and moved 2%. Capacity is the share of a core tha
 Agents now report which cores they may use, and those with the same are one machine to the placement and the balancer. The boot's id alone would not do, since containers and pinned agents share that and not their capacity.
 Their workers no longer spin or break into sweeps, and they divide the machine's memory for speculation.
 
-They still cannot batch or give way together. That needs one segment of shared memory and one relay for all of them, which would then fail together, and it was not built.
+Each of ten cores had one agent of six workers, or six agents of one, on a jammed city of 65,536 intersections. The old build was `a486cc27` and the new one `10cb23d6`, in turn, on the same EPYC.
+
+| | seconds | LPs moved | frames, thousands | agents' core-seconds |
+|---|---|---|---|---|
+| 10 agents, old | 4.5, 4.1, 4.3 | 0 | 334 to 344 | 8.5, 7.0, 7.8 |
+| 10 agents, new | 4.3, 4.1, 3.9 | 0 | 253 to 265 | 8.0, 7.3, 6.6 |
+| 60 agents, old | 8.3, 7.1, 7.5 | 129,000 | 327 to 358 | 30.5, 25.3, 26.0 |
+| 60 agents, new | 7.0, 6.3, 6.1 | 0 | 197 to 243 | 24.8, 22.8, 20.8 |
+
+So 60 agents take 1.54 times as long as ten, where they took 1.74, which **misses** 1.25. We do not know why ten agents now send fewer frames.
+In the same series the jumping city took 4.78, 5.12 and 5.00 s with the balancer, and 4.80, 5.05 and 5.09 s without. The main job took 21.7, 23.1 and 24.9 s against 21.8, 21.8 and 20.8 s before,
+and 583 to 597 core-seconds against 559 to 590. The host withheld several times as much during the new build's runs, so that may be noise, but we have not shown it.
+
+What is left is the agents' own work. They still cannot batch or give way together. That needs one segment of shared memory and one relay for all of them, which would then fail together, and it was not built.

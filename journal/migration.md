@@ -99,7 +99,8 @@ The last row's moves ran into each other, so its stalls are of only one or two m
 **Our wrong guess** was that small tiles could all go at once. With nobody held, a million events were forwarded, 8% of the work was undone, and the run was far slower than with holding. Waves mend that.
 
 A move of every tile still costs the run 0.27 to 0.31 s, against 0.22 to 0.34 before. Here the cores are full and bytes are cheap, so only processor time counts, and holding had made the history short.
-So the grid's charge for settling stays, and only its charge for any plan fell, from 100 ms to 20.
+So the grid's charge for settling stays. We tried lowering its charge for any plan from 100 ms to 20, and on paper unequal machines with a tenth slowed then gained only 1.45 times, where the test demands 1.5,
+and slow spares were taken back. Presumably each cheap move of walls shortens the life that is expected of the next plan, so that a new grid no longer seems to pay. That charge stays too, until walls are planned otherwise.
 
 The benchmark has a flaw. Churn sends tiles to strangers, and that alone slows the rest of the run by a second. So the cost of a tenth shows only against that of 2%: the clock lost 6 to 30 ms more
 in the 0.4 s around a move, where it had lost 36 to 83 more. That is near the aim of 20 ms, and too noisy to say that it is met. Loopback also has no latency, and we have not measured a real cluster.

@@ -16,6 +16,7 @@ a very small one.
 import argparse
 import bisect
 import contextlib
+import itertools
 import json
 import os
 import shlex
@@ -60,7 +61,7 @@ class Progress:
     def stall(self, ms: float) -> float:
         first, last = (bisect.bisect(self.times, it) for it in (ms, ms + WINDOW_MS))
         times = self.times[first - 1 : last + 1]
-        return max(later - earlier for earlier, later in zip(times, times[1:], strict=False))
+        return max(later - earlier for earlier, later in itertools.pairwise(times))
 
     def lost(self, ms: float) -> float:
         goal = 2 * self.clock_at(ms) - self.clock_at(ms - WINDOW_MS)

@@ -136,7 +136,8 @@ fn moves_go_in_waves_and_hold_nobody() {
         let waves = Vec::from_iter(polls.iter().filter(|poll| !poll.moves.is_empty()));
         assert_eq!(Vec::from_iter(waves.iter().map(|poll| &poll.moves[..])), [&moves[..1], &moves[1..]]);
         assert!((least_rounds..3 * least_rounds).contains(&(waves[1].round - waves[0].round)));
-        assert!(polls.is_sorted_by_key(|poll| poll.pace.window));
+        let mut calm = Rig { tiles_at_home, ..Rig::new() };
+        assert!(polls.iter().all(|poll| poll.pace.window == calm.round().pace.window));
     }
 }
 

@@ -78,7 +78,8 @@ impl<M: Model> History<M> {
             let is_possible = !{ done.event }.is_anti() && done.event.time < Time::MAX;
             let index = lps.ids.find(done.event.lp).filter(|_| is_possible).ok_or(Garbled)?;
             self.append(lps.chain(index), &done, journal.all());
-            (latest, self.new_growth) = (latest.max(done.event.time), effort.growth);
+            (latest, self.new_growth) =
+                (latest.max(done.event.time), effort.growth.clamp(0, u32::MAX.into()));
             Ok(())
         });
         self.end_visit(tile, latest, effort.ns_per_event());

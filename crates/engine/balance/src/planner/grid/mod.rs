@@ -30,8 +30,8 @@ const PASSING_GAIN: f64 = 0.05;
 /// If even the busiest machine is busy for only the first share of the time, the run is waiting for messages or for
 /// corrections, and no plan would shorten it. From the second, it is waiting for work alone.
 const BUSY_SHARES: [f64; 2] = [0.55, 0.85];
-/// What any move stalls the run, though nobody is held for it.
-const PLAN_NS: f64 = 20e6;
+/// For any plan. A small one stalls the run far less, but would put off a new grid: see `journal/migration.md`.
+const PLAN_NS: f64 = 100e6;
 /// What moving every tile costs besides its bytes: new links, fresh pages, and a run that must regain its pace.
 const SETTLING_NS: f64 = 450e6;
 /// A byte takes this many times as long to go to another machine as to go through shared memory.
