@@ -54,16 +54,14 @@ def assert_right(site):
 
 
 @pytest.mark.parametrize("disks", [2, 3])
-def test_work_whose_inputs_are_lost_stops_or_is_right_and_can_be_computed_again(site, work, disks):
+def test_work_whose_inputs_are_lost_goes_on_and_is_right(site, work, disks):
     cluster, command = work
     cluster.kill()
     assert command.poll() is None
     for machine in random.sample(cluster.hosts, disks):
         shutil.rmtree(site.folder / f"d{machine}")
     cluster.start()
-    assert exit_code(command, 180) in (0, 3), (site.folder / "command.log").read_text()[-1000:]
-    if command.returncode == 3:
-        site.run("resume", "out", "--recompute")
+    assert exit_code(command, 180) == 0, (site.folder / "command.log").read_text()[-1000:]
     assert_right(site)
 
 

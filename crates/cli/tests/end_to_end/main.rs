@@ -30,6 +30,7 @@ mod holding;
 mod hosting;
 mod importing;
 mod late_options;
+mod lost_inputs;
 mod measuring;
 mod money;
 mod origin_waits;

@@ -168,7 +168,7 @@ fn damaged_plans_stop_a_study_until_it_is_told_to_recompute() {
 }
 
 #[test]
-fn a_study_whose_agents_have_lost_an_input_stops_until_it_is_told_to_recompute() {
+fn a_study_whose_agents_have_lost_an_input_makes_it_again() {
     let rig = Rig::new();
     let study = format!("assign {TOWN} --gap 0 --iterations 12");
     rig.ok(&format!("{study} --sequential --out whole"));
@@ -184,9 +184,7 @@ fn a_study_whose_agents_have_lost_an_input_stops_until_it_is_told_to_recompute()
             }
         }
     }
-    rig.start("resume out").exits_with(3).says("--recompute");
-    assert_eq!(rig.json("out/study.json")["state"], "stopped");
-    rig.ok("resume out --recompute");
+    rig.start("resume out").exits_with(0).says("made again");
     assert_eq!(digest(&rig, "out"), digest(&rig, "whole"));
 }
 

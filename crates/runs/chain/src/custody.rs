@@ -13,7 +13,7 @@ use tidewarp_client::Error;
 use tidewarp_model::Scenario;
 use tidewarp_results::Folder;
 use tidewarp_run::distributed::{Cluster, Found, Start};
-use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::exit::from_client;
 use tidewarp_run::progress::note;
 use tidewarp_run::request::Engine;
 
@@ -38,7 +38,7 @@ impl Record {
         Ok(is_copy)
     }
 
-    fn may_delete(&self, id: &str) -> bool {
+    pub(crate) fn may_delete(&self, id: &str) -> bool {
         !self.shared.contains(id) && !self.perhaps_shared.contains(id)
     }
 }
@@ -100,9 +100,10 @@ impl Chain<'_> {
     /// A run of this name is then made anew, under another id.
     pub(crate) fn forget(&mut self, name: &str) {
         let id = self.id(name).to_string();
+        let held_as = self.record.named(name).and_then(|entry| entry.held_as.clone());
         self.record.runs.retain(|entry| entry.name != name);
         self.record.begun.remove(name);
-        self.record.unwanted.extend(self.request.engine.job().map(|_| id.clone()));
+        self.record.unwanted.extend(self.request.engine.job().map(|_| held_as.unwrap_or(id.clone())));
         self.record.forgotten.push(id);
     }
 
@@ -124,33 +125,29 @@ impl Chain<'_> {
     /// For a run that is about to be read. If the agents no longer have it, or another folder may delete it, the folder's copy serves.
     pub(crate) fn confirm(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
-        if !self.unconfirmed.contains(id) || !self.record.runs[position].place.is_with_agents() {
+        let held = self.record.runs[position].held_id().to_owned();
+        if !self.unconfirmed.contains(&held) || !self.record.runs[position].place.is_with_agents() {
             return Ok(());
         }
-        let found = self.cluster()?.find(id.parse()?, &self.interrupt)?;
+        let found = self.cluster()?.find(held.parse()?, &self.interrupt)?;
         let entry = &mut self.record.runs[position];
+        let is_there = found.has_finished_with(&entry.run.digest);
         match entry.place.hash() {
-            Some(hash) if self.record.shared.contains(id) || !found.has_finished_with(&entry.run.digest) => {
+            Some(hash) if self.record.shared.contains(&held) || !is_there => {
                 entry.place = Place::Folder(hash.clone())
             }
-            None if matches!(found, Found::Nothing) => {
-                return Err(Exit::Stopped.because(format!(
-                    "the agents no longer have run {id} ({}); `tidewarp resume --recompute {}` starts again from the first run",
-                    entry.name,
-                    self.folder.path().display()
-                )));
-            }
+            None if !is_there => _ = self.lost.insert(held.clone()),
             _ => {}
         }
-        self.unconfirmed.remove(id);
+        self.unconfirmed.remove(&held);
         Ok(())
     }
 
     /// For its own finished runs that the agents still keep.
     pub(crate) fn set_copies(&self) -> anyhow::Result<()> {
-        let own = self.record.runs.iter().filter(|entry| !self.record.shared.contains(&entry.run.id));
+        let own = self.record.runs.iter().filter(|entry| !self.record.shared.contains(entry.held_id()));
         for entry in own.filter(|entry| entry.place.is_with_agents()) {
-            let (cluster, id) = (self.cluster()?, entry.run.id.parse()?);
+            let (cluster, id) = (self.cluster()?, entry.held_id().parse()?);
             if !matches!(cluster.find(id, &self.interrupt)?, Found::Nothing) {
                 cluster.set_copies(id, &self.interrupt).map_err(from_client)?;
             }
@@ -159,7 +156,8 @@ impl Chain<'_> {
     }
 
     /// Deletes a finished run that the saved record no longer needs, now or else later.
-    pub(crate) fn free(&mut self, id: &str) -> anyhow::Result<()> {
+    pub(crate) fn free(&mut self, position: usize) -> anyhow::Result<()> {
+        let id = &*self.record.runs[position].held_id().to_owned();
         if self.record.may_delete(id) {
             let delete = if self.unconfirmed.contains(id) { Cluster::call_off } else { Cluster::delete };
             match delete(self.cluster()?, id.parse()?, &self.interrupt) {

@@ -6,6 +6,7 @@ mod exact_json;
 mod going_on;
 mod lending;
 mod record;
+mod remaking;
 mod repeating;
 mod results_folder;
 mod running;
@@ -14,7 +15,7 @@ mod side_by_side;
 mod standing;
 
 use std::cell::OnceCell;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
@@ -69,6 +70,10 @@ pub struct Chain<'a> {
     has_begun_work: bool,
     /// The ids of earlier commands' runs that the agents have yet to be asked about.
     unconfirmed: HashSet<String>,
+    /// By name, how to make each run that this command has asked for.
+    recipes: HashMap<String, remaking::Recipe>,
+    /// The ids under which agents have lost some of a run's tables.
+    lost: HashSet<String>,
     /// What the chain's command writes at the top of the folder.
     outputs: Vec<String>,
     /// For a chain that repeats another.
@@ -238,6 +243,8 @@ impl<'a> Chain<'a> {
             is_starting_again: false,
             has_begun_work: false,
             unconfirmed: HashSet::new(),
+            recipes: HashMap::new(),
+            lost: HashSet::new(),
             outputs,
             access,
             report,
@@ -332,7 +339,7 @@ impl<'a> Chain<'a> {
     /// Copies a run's tables into the folder, if they are not there, for the command to read.
     pub fn fetch(&mut self, id: &str) -> anyhow::Result<EarlierRun> {
         self.keep(id)?;
-        Ok(earlier_runs(self.tables_of(&self.record.runs[self.record.position(id)?])?).named(id))
+        Ok(earlier_runs(self.tables_of(self.entry_of(id)?)?).named(id))
     }
 
     /// Lets later runs read one that another chain has fetched. Its tables travel with their scenarios.
@@ -360,7 +367,7 @@ impl<'a> Chain<'a> {
             return self.keep_only_here(id);
         }
         if self.record.runs[position].place.is_with_agents() {
-            self.free(id)?;
+            self.free(position)?;
         }
         let entry = &mut self.record.runs[position];
         (entry.place, entry.tables) = (Place::Discarded, Vec::new());
@@ -371,7 +378,7 @@ impl<'a> Chain<'a> {
     pub fn keep_only_here(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
         if let Place::AgentsAndFolder(hash) = self.record.runs[position].place.clone() {
-            self.free(id)?;
+            self.free(position)?;
             self.record.runs[position].place = Place::Folder(hash);
         }
         Ok(())
@@ -439,6 +446,10 @@ impl<'a> Chain<'a> {
     pub fn was_refused(&self, error: &anyhow::Error) -> bool {
         let has_no_run = self.record.runs.iter().all(|entry| entry.name.starts_with(ADOPTED));
         self.is_new && has_no_run && Exit::of(error) == Some(Exit::BadInput)
+    }
+
+    fn entry_of(&self, id: &str) -> anyhow::Result<&Entry> {
+        Ok(&self.record.runs[self.record.position(id)?])
     }
 
     /// Records a run for good.

@@ -105,6 +105,9 @@ pub struct Entry {
     pub run: ChainedRun,
     pub tables: Vec<Table>,
     pub place: Place,
+    /// The id under which agents have it, if they lost it and made it again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_as: Option<String>,
     /// A hash of the command's build and of the chain's overrides, which between them fix the rules. Earlier builds noted none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maker: Option<String>,
@@ -172,7 +175,7 @@ impl Record {
     /// Those that agents may still have. A run with a results folder of its own stays with them.
     pub fn left_with_agents(&self, chain: &Folder) -> Vec<String> {
         let is_left = |it: &&Entry| it.place.is_with_agents() || has_results(chain, it.name.as_ref());
-        self.runs.iter().filter(is_left).map(|it| it.run.id.clone()).collect()
+        self.runs.iter().filter(is_left).map(|it| it.held_id().into()).collect()
     }
 
     /// The unfinished runs that may have been submitted. Each has a folder of its name from before then.
@@ -241,11 +244,18 @@ impl Entry {
         self.method < METHOD && !self.name.starts_with(ADOPTED)
     }
 
+    /// What agents call it.
+    pub fn held_id(&self) -> &str {
+        self.held_as.as_ref().unwrap_or(&self.run.id)
+    }
+
     fn check_names(&self) -> anyhow::Result<()> {
         for Table { name, .. } in &self.tables {
             ensure!(is_plain_name(name), "{name:?} cannot name a table");
         }
-        ensure!(self.run.id.parse::<RunId>().is_ok(), "{:?} is not a run's id", self.run.id);
+        for id in [&self.run.id, self.held_id()] {
+            ensure!(id.parse::<RunId>().is_ok(), "{id:?} is not a run's id");
+        }
         check_name(&self.name)
     }
 

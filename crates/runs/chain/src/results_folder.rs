@@ -145,8 +145,30 @@ impl Chain<'_> {
     }
 }
 
-/// A run in this process leaves the chain to others meanwhile.
 pub(crate) fn run_into(
+    shared: &Mutex<&mut Chain>,
+    name: &str,
+    scenario: Scenario,
+    inputs: &[&str],
+) -> anyhow::Result<ChainedRun> {
+    let (lock, mut tries) = (|| shared.lock().unwrap_or_else(PoisonError::into_inner), 0);
+    loop {
+        tries += 1;
+        let error = match try_into(shared, name, scenario.clone(), inputs) {
+            Ok(run) => return Ok(run),
+            Err(error) if Exit::of(&error) != Some(Exit::Stopped) => return Err(error),
+            Err(error) => error,
+        };
+        let mut chain = lock();
+        // Its inputs are in the folder by now, and so keep their ids.
+        let mut held = chain.held_ids(inputs)?;
+        held.retain(|id| !chain.lost.contains(id));
+        chain.survive(name, held, tries, error)?;
+    }
+}
+
+/// A run in this process leaves the chain to others meanwhile.
+fn try_into(
     shared: &Mutex<&mut Chain>,
     name: &str,
     mut scenario: Scenario,

@@ -1,6 +1,6 @@
 //! Carrying out the runs of a chain.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use tidewarp_checkpoint::RunId;
 use tidewarp_model::{Scenario, Table};
@@ -16,12 +16,13 @@ use tidewarp_run::sequential::EVENTS_IN_A_STEP;
 use tidewarp_run::{Task, Venue, hold};
 
 use crate::record::{Attachments, Entry, METHOD, Place, check_name, copy_path, hash_of};
+use crate::remaking::{Held, Recipe};
 use crate::{Chain, ChainedRun};
 
 /// Larger tables are not sent to a cluster that still has them.
 const MOST_BYTES_SENT_ANYWAY: usize = 16 << 20;
 
-pub(crate) enum Next<'a> {
+enum Next<'a> {
     Finished(ChainedRun),
     Errand(Box<Errand<'a>>),
 }
@@ -29,7 +30,9 @@ pub(crate) enum Next<'a> {
 /// All that it takes to carry out a run without the chain.
 pub(crate) struct Errand<'a> {
     name: String,
-    id: RunId,
+    /// What later scenarios call it.
+    id: String,
+    pub held: Held,
     scenario: Scenario,
     model: Box<dyn AnyModel>,
     venue: Venue,
@@ -40,20 +43,49 @@ pub(crate) struct Errand<'a> {
 
 pub(crate) struct Done {
     name: String,
-    run: ChainedRun,
-    tables: Vec<Table>,
+    pub run: ChainedRun,
+    pub tables: Vec<Table>,
     /// Unless agents have them.
-    files: Option<Attachments>,
-    stopwatch: Stopwatch,
+    pub files: Option<Attachments>,
+    pub stopwatch: Stopwatch,
 }
 
 impl Errand<'_> {
+    pub(crate) fn known_as(self, id: &str) -> Self {
+        Self { id: id.into(), ..self }
+    }
+
     pub(crate) fn carry_out(self, may_spread: bool) -> anyhow::Result<Done> {
-        let Self { name, id, scenario, model, venue, scratch, models, interrupt } = self;
+        let Self { name, id, scenario, model, venue, scratch, models, interrupt, .. } = self;
         let (spec, stopwatch) = (model.spec(), Stopwatch::start());
         let task = Task { scenario: &scenario, model, models, stopwatch: &stopwatch, interrupt: &interrupt };
-        let (summary, files) = venue.run_for_others(&id.to_string(), scratch.as_ref(), may_spread, task)?;
-        Ok(Done { name, run: ChainedRun::of(id.to_string(), summary), tables: spec.tables, files, stopwatch })
+        let (summary, files) = venue.run_for_others(&id, scratch.as_ref(), may_spread, task)?;
+        Ok(Done { name, run: ChainedRun::of(id, summary), tables: spec.tables, files, stopwatch })
+    }
+}
+
+/// Leaves the chain to others while the run goes on. `is_beside_others` if there may be any.
+pub(crate) fn run(
+    shared: &Mutex<&mut Chain>,
+    name: &str,
+    scenario: &Scenario,
+    inputs: &[&str],
+    is_beside_others: bool,
+) -> anyhow::Result<ChainedRun> {
+    let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
+    // `verify` keeps to the sequential engine.
+    let (may_spread, mut tries) = (is_beside_others && lock().expected.is_none(), 0);
+    loop {
+        let errand = match lock().prepare(name, scenario.clone(), inputs)? {
+            Next::Finished(run) => return Ok(run),
+            Next::Errand(errand) => errand,
+        };
+        let held = errand.held.clone();
+        tries += 1;
+        match errand.carry_out(may_spread) {
+            Ok(done) => return lock().take_in(done, is_beside_others),
+            Err(error) => lock().survive(name, held, tries, error)?,
+        }
     }
 }
 
@@ -61,19 +93,14 @@ impl<'a> Chain<'a> {
     /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
     /// whose tables it reads.
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
-        match self.prepare(name, scenario, inputs)? {
-            Next::Finished(run) => Ok(run),
-            Next::Errand(errand) => self.take_in(errand.carry_out(false)?, false),
-        }
+        run(&Mutex::new(self), name, &scenario, inputs, false)
     }
 
-    pub(crate) fn prepare(
-        &mut self,
-        name: &str,
-        scenario: Scenario,
-        inputs: &[&str],
-    ) -> anyhow::Result<Next<'a>> {
+    fn prepare(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<Next<'a>> {
         check_name(name)?;
+        let recipe =
+            Recipe { scenario: scenario.clone(), inputs: inputs.iter().map(|&id| id.into()).collect() };
+        self.recipes.insert(name.into(), recipe);
         self.forget_if_expired(name, inputs)?;
         if let Some(finished) = self.finished(name)? {
             return Ok(Next::Finished(finished));
@@ -84,6 +111,15 @@ impl<'a> Chain<'a> {
                 self.keep(input)?;
             }
         }
+        Ok(Next::Errand(self.errand(name, scenario, inputs)?.into()))
+    }
+
+    pub(crate) fn errand(
+        &mut self,
+        name: &str,
+        scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<Errand<'a>> {
         let scenario = self.with_what_agents_lack(scenario, inputs)?;
         let model = self.models.build(&scenario)?;
         self.begin_work()?;
@@ -94,13 +130,13 @@ impl<'a> Chain<'a> {
                 Some(self.folder.scratch_within(&copy_path(name), &model.spec().tables)?.into())
             }
         };
-        let id = self.id(name);
-        shown().run = Some([name.into(), id.to_string()]);
+        let (id, held) = (self.id(name).to_string(), self.held_ids(inputs)?);
+        shown().run = Some([name.into(), id.clone()]);
         let (name, models, interrupt) = (name.into(), self.models, self.interrupt.clone());
-        Ok(Next::Errand(Box::new(Errand { name, id, scenario, model, venue, scratch, models, interrupt })))
+        Ok(Errand { name, id, held, scenario, model, venue, scratch, models, interrupt })
     }
 
-    pub(crate) fn take_in(
+    fn take_in(
         &mut self,
         Done { name, run, tables, files, stopwatch }: Done,
         is_beside_others: bool,
@@ -157,16 +193,30 @@ impl<'a> Chain<'a> {
 
     /// Copies a run's tables into the folder, under `runs`, unless they are there.
     pub fn keep(&mut self, id: &str) -> anyhow::Result<()> {
-        let entry = self.record.runs[self.record.position(id)?].clone();
-        if entry.place != Place::Agents {
-            return Ok(());
+        for tries in 1.. {
+            if self.has_discarded(id) {
+                break;
+            }
+            let entry = self.entry_of(id)?.clone();
+            if entry.place.hash().is_some() && self.had_finished() || self.has_intact_copy(&entry) {
+                break;
+            }
+            self.confirm(id)?;
+            if !self.is_with_agents(self.entry_of(id)?) {
+                self.secure(id)?;
+                continue;
+            }
+            self.folder.remove_tables(copy_path(&entry.name))?;
+            let folder = Arc::new(self.folder.scratch_within(&copy_path(&entry.name), &entry.tables)?);
+            if let Err(error) = self.cluster()?.copy(entry.held_id().parse()?, &folder, &self.interrupt) {
+                self.note_loss(id, tries, error)?;
+                continue;
+            }
+            folder.finish_tables(&entry.tables, entry.run.digest_of_all())?;
+            let place = Place::AgentsAndFolder(entry.read_unchecked(&self.folder)?.1);
+            return self.enter(Entry { place, ..entry });
         }
-        self.confirm(id)?;
-        let folder = Arc::new(self.folder.scratch_within(&copy_path(&entry.name), &entry.tables)?);
-        self.cluster()?.copy(id.parse()?, &folder, &self.interrupt)?;
-        folder.finish_tables(&entry.tables, entry.run.digest_of_all())?;
-        let place = Place::AgentsAndFolder(entry.read_unchecked(&self.folder)?.1);
-        self.enter(Entry { place, ..entry })
+        Ok(())
     }
 
     pub(crate) fn id(&self, name: &str) -> RunId {
@@ -179,6 +229,7 @@ impl<'a> Chain<'a> {
             run: run.clone(),
             tables,
             place,
+            held_as: None,
             maker: Some(self.maker.clone()),
             method: METHOD,
         }
@@ -212,20 +263,30 @@ impl<'a> Chain<'a> {
         mut scenario: Scenario,
         inputs: &[&str],
     ) -> anyhow::Result<Scenario> {
+        // Making one again may show that another is lost too.
+        let mut known_losses = None;
+        while known_losses.replace(self.lost.len()) != Some(self.lost.len()) {
+            inputs.iter().try_for_each(|input| self.secure(input))?;
+        }
         for input in inputs {
-            self.confirm(input)?;
-            let entry = &self.record.runs[self.record.position(input)?];
-            if matches!(entry.place, Place::Folder(_)) {
+            let entry = self.entry_of(input)?;
+            let held = entry.held_id();
+            if !self.is_with_agents(entry) {
                 let files = self.tables_of(entry)?;
                 let is_on_cluster = self.is_on_cluster()
-                    && !self.record.shared.contains(*input)
+                    && !self.record.shared.contains(held)
+                    && !self.lost.contains(held)
                     && files.values().map(|file| file.len()).sum::<usize>() > MOST_BYTES_SENT_ANYWAY
                     && self
                         .cluster()?
-                        .find(input.parse()?, &self.interrupt)?
+                        .find(held.parse()?, &self.interrupt)?
                         .has_finished_with(&entry.run.digest);
-                scenario.files.extend(files.into_iter().filter(|_| !is_on_cluster));
+                if !is_on_cluster {
+                    scenario.files.extend(files);
+                    continue;
+                }
             }
+            scenario.overrides.iter_mut().for_each(|setting| *setting = setting.replace(input, held));
         }
         Ok(scenario)
     }

@@ -9,8 +9,7 @@ use tidewarp_run::models::AnyModel;
 use tidewarp_run::request::Engine;
 
 use crate::results_folder::run_into;
-use crate::running::Next;
-use crate::{Chain, ChainedRun};
+use crate::{Chain, ChainedRun, running};
 
 /// A run of fewer events is over before workers could share it out. With them, that is about 200,000 trips.
 const FEWEST_EVENTS_FOR_WORKERS: u64 = 6_000_000;
@@ -55,16 +54,7 @@ impl<'c, 'a> Side<'_, 'c, 'a> {
     /// As [`Chain::run`].
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
         anyhow::ensure!(self.error.get().is_none(), "another part of the chain has stopped");
-        let next = self.chain().prepare(name, scenario, inputs)?;
-        let run = match next {
-            Next::Finished(run) => run,
-            Next::Errand(errand) => {
-                // `verify` keeps to the sequential engine.
-                let may_spread = self.chain().expected.is_none();
-                let done = errand.carry_out(may_spread)?;
-                self.chain().take_in(done, true)?
-            }
-        };
+        let run = running::run(self.chain, name, &scenario, inputs, true)?;
         self.ids.push(run.id.clone());
         Ok(run)
     }

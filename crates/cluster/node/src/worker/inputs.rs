@@ -215,6 +215,6 @@ fn give_up(run: &str, lack: Lack) -> ! {
         Lack::Other(reason) => (format!("cannot read run {run}: {reason}"), 1),
         Lack::Gone(reason) => (format!("its input, run {run}, is gone: {reason}"), INPUT_GONE),
     };
-    eprintln!("{words}. If it is lost, `resume --recompute` starts from the first run");
+    eprintln!("{words}");
     std::process::exit(code)
 }

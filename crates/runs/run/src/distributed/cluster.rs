@@ -9,8 +9,9 @@ use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings};
 use tidewarp_client::{Agents, Error, Run, Watch, collect};
 use tidewarp_results::{Summary, Writer, hex};
 use tidewarp_rows::digest_without_asides;
+use tokio::time::timeout;
 
-use super::follower::{Order, RunFollower};
+use super::follower::{Order, QUESTION_LIMIT, RunFollower};
 use super::local::LocalCluster;
 use super::{ClusterFile, Runtime, live_page};
 use crate::access::Access;
@@ -105,6 +106,26 @@ impl Cluster {
             }
         };
         self.run_errand(errand, interrupt).map_err(from_client)
+    }
+
+    /// Whether the agents answer, and say that something which this run had saved is out of their reach.
+    pub fn has_lost(&self, id: RunId, interrupt: &Interrupt) -> bool {
+        let run = Run { agents: self.agents.clone(), id };
+        let errand = async {
+            Ok(match timeout(QUESTION_LIMIT, run.manifest()).await {
+                Ok(Ok(manifest)) => {
+                    matches!(&manifest.outcome, Outcome::Stopped { reason } if reason.is_loss())
+                }
+                answer => matches!(answer, Ok(Err(Error::Stopped(_)))),
+            })
+        };
+        self.run_errand(errand, interrupt).unwrap_or(false)
+    }
+
+    /// Whether any agent does so at once.
+    pub fn answers(&self, interrupt: &Interrupt) -> bool {
+        let errand = async { Ok(matches!(timeout(QUESTION_LIMIT, self.agents.agent()).await, Ok(Ok(_)))) };
+        self.run_errand(errand, interrupt).unwrap_or(false)
     }
 
     /// Leaves finished runs to the agents' `--keep`, unless they are gone already.

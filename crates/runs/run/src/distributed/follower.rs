@@ -25,7 +25,7 @@ const BEGINNING_LIMIT: Duration = Duration::from_secs(5);
 /// How long after Ctrl-C the cluster has to stop the run and hand over what is saved.
 const STOPPING_LIMIT: Duration = Duration::from_millis(8500);
 /// For each last question.
-const QUESTION_LIMIT: Duration = Duration::from_secs(5);
+pub(super) const QUESTION_LIMIT: Duration = Duration::from_secs(5);
 const UNCONFIRMED: &str = "interrupted, but the cluster could not be told, so the run may still be going on; \
                            `tidewarp cancel --cluster URL` stops it, and `tidewarp resume` attends to it again";
 /// How long the end of a run waits for the timeline's last rows, which are not worth more.
