@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use tidewarp_checkpoint::RunId;
 use tidewarp_model::Scenario;
 use tidewarp_run::exit::Exit;
 use tidewarp_run::progress::note;
@@ -27,6 +28,11 @@ pub struct Recipe {
 /// The ids by which agents knew a run's inputs when it began.
 pub type Held = Vec<String>;
 
+/// Whether an error shows that no disk with a word of this run is left. One that a user has deleted is told of in other words.
+fn is_forgotten(id: RunId, said: &str) -> bool {
+    said.contains(&format!("knows of no run {id}"))
+}
+
 impl Chain<'_> {
     pub(crate) fn held_ids(&self, inputs: &[&str]) -> Result<Held> {
         inputs.iter().map(|id| Ok(self.entry_of(id)?.held_id().to_owned())).collect()
@@ -46,8 +52,10 @@ impl Chain<'_> {
         // A worker that cannot read a run names it.
         let said = format!("{error:#}");
         let lost = Vec::from_iter(inputs.into_iter().filter(|id| said.contains(id)));
-        let has_lost_itself =
-            || self.cluster.get().is_some_and(|it| it.has_lost(self.id(name), &self.interrupt));
+        let id = self.id(name);
+        let has_lost_itself = || {
+            is_forgotten(id, &said) || self.cluster.get().is_some_and(|it| it.has_lost(id, &self.interrupt))
+        };
         if self.has_finished(name) || lost.is_empty() && !has_lost_itself() {
             return Err(error);
         }
@@ -62,8 +70,11 @@ impl Chain<'_> {
     pub(crate) fn note_loss(&mut self, id: &str, tries: usize, error: anyhow::Error) -> Result<()> {
         let held = self.entry_of(id)?.held_id().to_owned();
         let (cluster, run) = (self.cluster()?, held.parse()?);
-        let lacks_a_piece =
-            || format!("{error:#}").contains(&format!("piece {held}")) && cluster.answers(&self.interrupt);
+        let said = format!("{error:#}");
+        let lacks_a_piece = || {
+            is_forgotten(run, &said)
+                || said.contains(&format!("piece {held}")) && cluster.answers(&self.interrupt)
+        };
         if tries >= MOST_TRIES
             || self.interrupt.is_raised()
             || !(lacks_a_piece() || cluster.has_lost(run, &self.interrupt))
