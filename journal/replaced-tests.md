@@ -974,6 +974,10 @@ Second readers found each old check wrong, and the two tests of tails as strict.
 | `verdict_tests.rs`, `uniting_tests.rs`, and the tests of loans, notes of dead hosts and an interim's adoption | Removed with their code. `saved/tests.rs` has the choice of a home, cut short at every write |
 | `a_run_is_being_entered_until_the_register_has_what_all_its_disks_show` | The entry is made from all the disks, and the new test demands that one disk does not take it back |
 | `a_checkpoint_is_unadopted_until_the_home_has_it_or_one_as_far` | The same cases, put to the judgement that the drain now shares with `adopt` |
+
+`test_a_cluster_cannot_leave_its_etcd_so_no_record_is_left_behind` demanded that `GET /foreign` name only the other cluster's new run. [Deletions are now adopted](adopted-deletions.md), so it demands
+that run as `waiting` and the deleted one as `deleted_there`. It still demands that nothing is deleted without `adopt`.
+
 ## Tables are read as stated
 
 These import tests held [a guess that was itself the wrong answer](stated-readings.md), or a refusal of a table that is now read rightly. Each now demands the right total or the refusal.
@@ -1084,6 +1088,7 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 | `a_study_that_is_taken_further_without_its_cluster…` allowed its study 9 iterations | Yes. Level hours take all nine, so none was left to take it further with | It allows 30, and demands the same |
 | One of the five rushes in `clones_keep_a_rush_that_shows_only_on_a_bridge` | No. It has failed since clones were kept within their spells: two seeds of five find 30 hours of 50 | It keeps its bounds, as a test of its own that is expected to fail, and is a known issue |
 | The pages' comparison of a second bridge had the default iterations | **No.** Now that the gap forgives nothing, it gets no verdict within 80. [The cause](leads.md) is open | It gives `--iterations 160`, and demands the same of the page |
+| That comparison, with `--iterations 160`, on a study that was cut short at 10 | In part. Its study had a gap of 18% | The study and the comparison both have [the default iterations](settling.md#a-comparisons-gap-after-annealing), and it demands the same of the page |
 
 ## When a sample's answers were withheld
 
