@@ -6,7 +6,8 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
+    Admission, ChoosingLoading, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain, Stretch,
+    StretchAccount,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -16,6 +17,9 @@ fn main() -> ExitCode {
     tidewarp::Models::default()
         .with::<tidewarp_phold::Phold>()
         // The runs of a study come first, since the plain models would take their scenarios too.
+        .with::<StretchAccount>()
+        .with::<Stretch<City>>()
+        .with::<Stretch<Imported>>()
         .with::<FirstPlans<City>>()
         .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
         .with::<Cordon<City>>()

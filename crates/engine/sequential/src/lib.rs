@@ -7,8 +7,8 @@ mod calendar;
 
 use tidewarp_model::hash::event_fingerprint;
 use tidewarp_model::{
-    Context, Effects, Journal, LpId, Memory, Model, ModelSpec, Phase, Prefetcher, QueueSums, Queues, Time,
-    Zeroable,
+    Context, Effects, Journal, LpId, LpSet, Memory, Model, ModelSpec, Phase, Prefetcher, QueueSums, Queues,
+    TileId, Time, Zeroable,
 };
 
 use crate::calendar::{Calendar, Event};
@@ -58,7 +58,8 @@ pub trait Sequential {
 pub struct Oracle<'a, M: Model> {
     model: &'a M,
     spec: ModelSpec,
-    terrains: Vec<M::TileConstants>,
+    /// `None` while a tile is dormant.
+    terrains: Vec<Option<M::TileConstants>>,
     lps: Vec<Lp<M>>,
     cells: Vec<M::Cell>,
     calendar: Calendar<M::Event>,
@@ -78,26 +79,20 @@ struct Lp<M: Model> {
 impl<'a, M: Model> Oracle<'a, M> {
     /// Builds and starts every LP.
     pub fn new(model: &'a M) -> Result<Self, Fault> {
+        Self::with_dormant_tiles(model, |_| false)
+    }
+
+    /// The same, but a tile that `is_dormant` is built only once an event comes to it. The caller vouches that its LPs do nothing at the
+    /// start, nor at the close unless they have had an event.
+    pub fn with_dormant_tiles(model: &'a M, is_dormant: impl Fn(&LpSet) -> bool) -> Result<Self, Fault> {
         let spec = model.spec();
         spec.check().map_err(|error| Fault { time: spec.start, lp: 0, reason: error.0 })?;
-        let tiles: Vec<_> = (0..spec.tiles()).map(|tile| spec.lps_of(model, tile)).collect();
-        let terrains: Vec<_> = tiles.iter().map(|lps| model.constants(lps)).collect();
-        let mut cells = Vec::new();
-        let new_lp = |id| {
-            let (first, tile) = (cells.len(), spec.tile_of(model, id) as usize);
-            cells.resize(first + model.cells(&terrains[tile], id), Zeroable::zeroed());
-            Lp {
-                state: Zeroable::zeroed(),
-                index: tiles[tile].index(id),
-                cells: first..cells.len(),
-                queues: Queues::default(),
-            }
-        };
+        let new_lp = |_| Lp { state: Zeroable::zeroed(), index: 0, cells: 0..0, queues: Queues::default() };
         let mut oracle = Self {
             model,
             lps: (0..spec.lps).map(new_lp).collect(),
-            terrains,
-            cells,
+            terrains: (0..spec.tiles()).map(|_| None).collect(),
+            cells: Vec::new(),
             calendar: Calendar::new(spec.typical_delay),
             journal: Journal::default(),
             effects: Effects::new(&spec),
@@ -105,16 +100,40 @@ impl<'a, M: Model> Oracle<'a, M> {
             outcome: Outcome { gvt: spec.start, ..Outcome::default() },
             spec,
         };
+        for tile in 0..oracle.spec.tiles() {
+            if !is_dormant(&oracle.spec.lps_of(model, tile)) {
+                oracle.build(tile);
+            }
+        }
         for id in 0..oracle.spec.lps {
-            oracle.call(id, Phase::Start, |lp| model.start(lp))?;
+            if oracle.terrain(id).is_some() {
+                oracle.call(id, Phase::Start, |lp| model.start(lp))?;
+            }
         }
         Ok(oracle)
+    }
+
+    #[cold]
+    fn build(&mut self, tile: TileId) {
+        let ids = self.spec.lps_of(self.model, tile);
+        let constants = self.model.constants(&ids);
+        for id in ids.iter() {
+            let (lp, first) = (&mut self.lps[id as usize], self.cells.len());
+            self.cells.resize(first + self.model.cells(&constants, id), Zeroable::zeroed());
+            (lp.index, lp.cells) = (ids.index(id), first..self.cells.len());
+        }
+        self.terrains[tile as usize] = Some(constants);
+    }
+
+    #[inline]
+    fn terrain(&self, id: LpId) -> Option<&M::TileConstants> {
+        self.terrains[self.spec.tile_of(self.model, id) as usize].as_ref()
     }
 
     /// Lets the processor wait for the memory of several events at once. It has no effect on the results.
     fn prefetch(&self) {
         for event in self.calendar.upcoming().take(FORESEEN_EVENTS as usize) {
-            let constants = &self.terrains[self.spec.tile_of(self.model, event.lp) as usize];
+            let Some(constants) = self.terrain(event.lp) else { continue };
             let lp = &self.lps[event.lp as usize];
             let cells = &self.cells[lp.cells.clone()];
             self.model.prefetch(
@@ -135,8 +154,10 @@ impl<'a, M: Model> Oracle<'a, M> {
         let model = self.model;
         self.now = self.spec.end;
         for (id, mut events) in (0..).zip(unhandled) {
-            events.sort_unstable();
-            self.call(id, Phase::Close, |lp| model.close(lp, &events))?;
+            if self.terrain(id).is_some() || !events.is_empty() {
+                events.sort_unstable();
+                self.call(id, Phase::Close, |lp| model.close(lp, &events))?;
+            }
         }
         self.outcome.totals.clone_from(&self.effects.totals);
         Ok(())
@@ -145,8 +166,12 @@ impl<'a, M: Model> Oracle<'a, M> {
     #[inline]
     fn call(&mut self, id: LpId, phase: Phase, method: impl FnOnce(&mut Context<M>)) -> Result<(), Fault> {
         let queue_sums = &mut QueueSums::default();
+        let tile = self.spec.tile_of(self.model, id);
+        if self.terrains[tile as usize].is_none() {
+            self.build(tile);
+        }
         let Lp { state, index, cells, queues } = &mut self.lps[id as usize];
-        let constants = &self.terrains[self.spec.tile_of(self.model, id) as usize];
+        let constants = self.terrains[tile as usize].as_ref().expect("it has been built");
         let memory = Memory {
             id,
             index: *index,

@@ -77,6 +77,22 @@ impl Settings {
     /// No interval or timeout may be longer.
     pub const LONGEST_INTERVAL: Duration = Duration::from_secs(86_400);
 
+    /// As `runs_at_once`: as many as the cluster has cores.
+    pub const ONE_FOR_EACH_CORE: u32 = u32::MAX;
+
+    /// These for a run that has one worker, which needs so much memory and may be silent for as long as it keeps its core busy.
+    #[must_use]
+    pub fn for_one_core(self, bytes: u64) -> Self {
+        Self {
+            workers: Some(1),
+            machines: Some(1),
+            runs_at_once: self.runs_at_once.or(Some(Self::ONE_FOR_EACH_CORE)),
+            memory: self.memory.max(bytes),
+            worker_timeout: self.worker_timeout.max(Duration::from_secs(3600)),
+            ..self
+        }
+    }
+
     /// The more machines there are, the likelier it is that one is held up for a step, and a longer lead rides that out.
     pub fn lead_on(&self, machines: usize) -> u32 {
         self.lead.unwrap_or(if machines >= 32 { 3 } else { 2 })
@@ -100,7 +116,8 @@ impl Settings {
             (self.workers.is_none_or(|count| (1..=100_000).contains(&count)), "workers must be 1 to 100000"),
             (self.machines != Some(0), "machines must be at least 1"),
             (
-                self.runs_at_once.is_none_or(|count| (1..=100).contains(&count)),
+                self.runs_at_once
+                    .is_none_or(|count| (1..=100).contains(&count) || count == Self::ONE_FOR_EACH_CORE),
                 "runs at once must be 1 to 100",
             ),
             (self.memory >= 16 << 20, "memory must be at least 16MiB"),

@@ -11,9 +11,9 @@ use tidewarp_model::Scenario;
 use tidewarp_run::exit::Exit;
 use tidewarp_run::progress::note;
 
-use crate::Chain;
 use crate::record::{Entry, Place, copy_path, hash_of};
 use crate::running::Done;
+use crate::{Chain, Share};
 
 /// A run is given up after so many tries that each met a loss.
 const MOST_TRIES: usize = 8;
@@ -23,6 +23,7 @@ const MOST_TRIES: usize = 8;
 pub struct Recipe {
     pub scenario: Scenario,
     pub inputs: Vec<String>,
+    pub share: Share,
 }
 
 /// The ids by which agents knew a run's inputs when it began.
@@ -62,6 +63,8 @@ impl Chain<'_> {
         note(format_args!("The run {name} begins again: {said}"));
         self.lost.extend(lost);
         self.forget(name);
+        // A submission that was refused may yet be saved, so it is looked for again at the end.
+        self.record.begun.insert(id.to_string(), id);
         self.save()?;
         self.delete_unwanted()
     }
@@ -156,11 +159,11 @@ impl Chain<'_> {
             .because(format!("{why}; `tidewarp resume --recompute {path}` starts again from the first run"))
     }
 
-    fn make_again(&mut self, id: &str, Recipe { scenario, inputs }: &Recipe) -> Result<()> {
+    fn make_again(&mut self, id: &str, Recipe { scenario, inputs, share }: &Recipe) -> Result<()> {
         let (old, inputs) = (self.entry_of(id)?.clone(), Vec::from_iter(inputs.iter().map(String::as_str)));
         let (name, mut tries) = (format!("{}-again", old.name), 1..);
         let Done { run, tables, files, stopwatch, .. } = loop {
-            let errand = self.errand(&name, scenario.clone(), &inputs)?.known_as(id);
+            let errand = self.errand(&name, scenario.clone(), &inputs, *share)?.known_as(id);
             let held = errand.held.clone();
             match errand.carry_out(true) {
                 Ok(done) => break done,

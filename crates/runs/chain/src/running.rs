@@ -13,11 +13,11 @@ use tidewarp_run::interrupt::{self, Interrupt};
 use tidewarp_run::models::{AnyModel, ModelSet};
 use tidewarp_run::outlook::shown;
 use tidewarp_run::sequential::EVENTS_IN_A_STEP;
-use tidewarp_run::{Task, Venue, hold};
+use tidewarp_run::{Cores, Task, Venue, hold};
 
 use crate::record::{Attachments, Entry, METHOD, Place, check_name, copy_path, hash_of};
 use crate::remaking::{Held, Recipe};
-use crate::{Chain, ChainedRun};
+use crate::{Chain, ChainedRun, Share};
 
 /// Larger tables are not sent to a cluster that still has them.
 const MOST_BYTES_SENT_ANYWAY: usize = 16 << 20;
@@ -37,6 +37,7 @@ pub(crate) struct Errand<'a> {
     model: Box<dyn AnyModel>,
     venue: Venue,
     scratch: Option<Arc<Writer>>,
+    solo_bytes: Option<u64>,
     models: &'a ModelSet,
     interrupt: Arc<Interrupt>,
 }
@@ -56,27 +57,30 @@ impl Errand<'_> {
     }
 
     pub(crate) fn carry_out(self, may_spread: bool) -> anyhow::Result<Done> {
-        let Self { name, id, scenario, model, venue, scratch, models, interrupt, .. } = self;
+        let Self { name, id, scenario, model, venue, scratch, solo_bytes, models, interrupt, .. } = self;
         let (spec, stopwatch) = (model.spec(), Stopwatch::start());
         let task = Task { scenario: &scenario, model, models, stopwatch: &stopwatch, interrupt: &interrupt };
-        let (summary, files) = venue.run_for_others(&id, scratch.as_ref(), may_spread, task)?;
+        let usual = if may_spread { Cores::Spare } else { Cores::Usual };
+        let cores = solo_bytes.map_or(usual, |bytes| Cores::One { bytes });
+        let (summary, files) = venue.run_for_others(&id, scratch.as_ref(), cores, task)?;
         Ok(Done { name, run: ChainedRun::of(id, summary), tables: spec.tables, files, stopwatch })
     }
 }
 
-/// Leaves the chain to others while the run goes on. `is_beside_others` if there may be any.
+/// Leaves the chain to others while the run goes on. It has a `share` if there may be any.
 pub(crate) fn run(
     shared: &Mutex<&mut Chain>,
     name: &str,
     scenario: &Scenario,
     inputs: &[&str],
-    is_beside_others: bool,
+    share: Option<Share>,
 ) -> anyhow::Result<ChainedRun> {
+    let (is_beside_others, share) = (share.is_some(), share.unwrap_or(Share::Even));
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
     // `verify` keeps to the sequential engine.
     let (may_spread, mut tries) = (is_beside_others && lock().expected.is_none(), 0);
     loop {
-        let errand = match lock().prepare(name, scenario.clone(), inputs)? {
+        let errand = match lock().prepare(name, scenario.clone(), inputs, share)? {
             Next::Finished(run) => return Ok(run),
             Next::Errand(errand) => errand,
         };
@@ -93,13 +97,22 @@ impl<'a> Chain<'a> {
     /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
     /// whose tables it reads.
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
-        run(&Mutex::new(self), name, &scenario, inputs, false)
+        run(&Mutex::new(self), name, &scenario, inputs, None)
     }
 
-    fn prepare(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<Next<'a>> {
+    fn prepare(
+        &mut self,
+        name: &str,
+        scenario: Scenario,
+        inputs: &[&str],
+        share: Share,
+    ) -> anyhow::Result<Next<'a>> {
         check_name(name)?;
-        let recipe =
-            Recipe { scenario: scenario.clone(), inputs: inputs.iter().map(|&id| id.into()).collect() };
+        let recipe = Recipe {
+            scenario: scenario.clone(),
+            inputs: inputs.iter().map(|&id| id.into()).collect(),
+            share,
+        };
         self.recipes.insert(name.into(), recipe);
         self.forget_if_expired(name, inputs)?;
         if let Some(finished) = self.finished(name)? {
@@ -111,7 +124,7 @@ impl<'a> Chain<'a> {
                 self.keep(input)?;
             }
         }
-        Ok(Next::Errand(self.errand(name, scenario, inputs)?.into()))
+        Ok(Next::Errand(self.errand(name, scenario, inputs, share)?.into()))
     }
 
     pub(crate) fn errand(
@@ -119,11 +132,20 @@ impl<'a> Chain<'a> {
         name: &str,
         scenario: Scenario,
         inputs: &[&str],
+        share: Share,
     ) -> anyhow::Result<Errand<'a>> {
-        let scenario = self.with_what_agents_lack(scenario, inputs)?;
+        let solo_bytes = if let Share::OneCore { bytes } = share { Some(bytes) } else { None };
+        let stays_here = solo_bytes.is_some() && !self.is_on_cluster();
+        let scenario = if stays_here {
+            inputs.iter().try_for_each(|input| self.secure(input).and_then(|()| self.keep(input)))?;
+            self.with_attachments(scenario, inputs)?
+        } else {
+            self.with_what_agents_lack(scenario, inputs)?
+        };
+        self.most_bytes_sent = self.most_bytes_sent.max(scenario.bytes() as u64);
         let model = self.models.build(&scenario)?;
         self.begin_work()?;
-        let venue = self.venue(name, &scenario)?;
+        let venue = if stays_here { Venue::Here } else { self.venue(name, &scenario)? };
         let scratch = match venue {
             Venue::Here => None,
             Venue::Agents { .. } => {
@@ -133,7 +155,7 @@ impl<'a> Chain<'a> {
         let (id, held) = (self.id(name).to_string(), self.held_ids(inputs)?);
         shown().run = Some([name.into(), id.clone()]);
         let (name, models, interrupt) = (name.into(), self.models, self.interrupt.clone());
-        Ok(Errand { name, id, held, scenario, model, venue, scratch, models, interrupt })
+        Ok(Errand { name, id, held, scenario, model, venue, scratch, solo_bytes, models, interrupt })
     }
 
     fn take_in(

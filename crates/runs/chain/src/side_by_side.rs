@@ -22,12 +22,26 @@ const BYTES_FOR_AN_EVENT: u64 = 30;
 /// A cluster's queue gives each of the runs that wait a few machines of its own.
 const RUNS_SUBMITTED: u32 = 32;
 
+/// The most runs of one core each that are submitted together. The queue starts one for each core of the cluster.
+const SOLO_RUNS_SUBMITTED: u64 = 400;
+
+/// What each of the runs that go on side by side is given.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Share {
+    /// As many workers as can be had.
+    Even,
+    /// One core and about so much memory, for a run that can use no more. It may work for minutes without an event. It is a
+    /// worker's on a cluster, and otherwise a thread of this process.
+    OneCore { bytes: u64 },
+}
+
 /// One part's way to the chain.
 pub struct Side<'s, 'c, 'a> {
     chain: &'s Mutex<&'c mut Chain<'a>>,
     /// The first of any part's.
     error: &'s OnceLock<anyhow::Error>,
     ids: Vec<String>,
+    share: Share,
 }
 
 fn is_small(model: &dyn AnyModel) -> bool {
@@ -54,7 +68,7 @@ impl<'c, 'a> Side<'_, 'c, 'a> {
     /// As [`Chain::run`].
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
         anyhow::ensure!(self.error.get().is_none(), "another part of the chain has stopped");
-        let run = running::run(self.chain, name, &scenario, inputs, true)?;
+        let run = running::run(self.chain, name, &scenario, inputs, Some(self.share))?;
         self.ids.push(run.id.clone());
         Ok(run)
     }
@@ -85,13 +99,26 @@ impl Chain<'_> {
         items: &mut [T],
         work: impl Fn(&mut Side, &mut T) -> anyhow::Result<R> + Sync,
     ) -> anyhow::Result<Vec<R>> {
-        let threads = self.most_at_once()?.min(items.len());
+        self.side_by_side_with(Share::Even, items, work)
+    }
+
+    /// The same, with this share for each run.
+    pub fn side_by_side_with<T: Send, R: Send>(
+        &mut self,
+        share: Share,
+        items: &mut [T],
+        work: impl Fn(&mut Side, &mut T) -> anyhow::Result<R> + Sync,
+    ) -> anyhow::Result<Vec<R>> {
+        if items.is_empty() {
+            return Ok(Vec::new());
+        }
+        let threads = self.most_at_once(share)?.min(items.len());
         let (queue, done) = (Mutex::new(items.iter_mut().enumerate()), Mutex::new(Vec::new()));
         let (earlier, chain, error) = (self.record.runs.len(), Mutex::new(&mut *self), OnceLock::new());
         let take = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
         let serve = || {
             for (place, item) in std::iter::from_fn(take).take_while(|_| error.get().is_none()) {
-                let mut side = Side { chain: &chain, error: &error, ids: Vec::new() };
+                let mut side = Side { chain: &chain, error: &error, ids: Vec::new(), share };
                 let answer = work(&mut side, item).map_err(|failure| error.set(failure)).ok();
                 done.lock().unwrap_or_else(PoisonError::into_inner).push((place, side.ids, answer));
             }
@@ -127,7 +154,18 @@ impl Chain<'_> {
         Box::new(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     }
 
-    fn most_at_once(&self) -> anyhow::Result<usize> {
+    fn most_at_once(&self, share: Share) -> anyhow::Result<usize> {
+        if let Share::OneCore { bytes } = share {
+            let in_memory = |each: u64| (tidewarp_process::machine_bytes() / 2 / each.max(1)).max(1);
+            let most = match &self.request.engine {
+                Engine::Cluster { .. } => SOLO_RUNS_SUBMITTED.min(in_memory(4 * self.most_bytes_sent)),
+                Engine::Local { job, .. } => {
+                    in_memory(bytes).min(job.settings.workers.map_or(*CORES as u64, u64::from))
+                }
+                _ => in_memory(bytes).min((THREADS_FOR_A_CORE * *CORES) as u64),
+            };
+            return Ok(most as usize);
+        }
         Ok(match &self.request.engine {
             Engine::Cluster { job, .. } => job.settings.runs_at_once.unwrap_or(RUNS_SUBMITTED) as usize,
             Engine::Sequential => threads_for(&*self.models.build(self.scenario())?),

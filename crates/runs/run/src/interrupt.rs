@@ -14,6 +14,7 @@ pub const REASON: &str = "interrupted; `tidewarp resume` carries on";
 /// For a folder that nothing writes to, and that has no summary.
 pub const KILLED: &str = "its command was killed; `tidewarp resume` carries on";
 
+#[derive(Clone)]
 pub struct Interrupt {
     raised: Arc<AtomicBool>,
     noticed_at: OnceLock<Instant>,

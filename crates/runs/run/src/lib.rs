@@ -23,7 +23,7 @@ use std::time::Duration;
 
 pub use in_process::spare_cores::CORES;
 pub use models::ModelSet;
-pub use venue::{Attachments, Task, Venue};
+pub use venue::{Attachments, Cores, Task, Venue};
 
 /// How often a command looks at a folder in which another is at work.
 pub const FOLDER_INTERVAL: Duration = Duration::from_millis(100);

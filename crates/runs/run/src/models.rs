@@ -212,7 +212,7 @@ fn has_tables(summary: &Summary, spec: &ModelSpec) -> bool {
     summary.rows.is_empty() || spec.tables.iter().all(|table| summary.rows.contains_key(&table.name))
 }
 
-pub trait AnyModel {
+pub trait AnyModel: Send + Sync {
     fn spec(&self) -> ModelSpec;
     fn expected_events(&self) -> Option<u64>;
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault>;

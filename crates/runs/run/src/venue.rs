@@ -29,6 +29,17 @@ pub enum Venue {
     Agents { cluster: Arc<Cluster>, id: RunId, start: Start },
 }
 
+/// What a run that is only for others to read may use.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cores {
+    /// The agents' workers, or one core of this process.
+    Usual,
+    /// The same, with any cores that this process has to spare.
+    Spare,
+    /// One wherever it runs, with about so much memory. The model may keep it for minutes in one call.
+    One { bytes: u64 },
+}
+
 /// A run that is to be carried out.
 pub struct Task<'a> {
     pub scenario: &'a Scenario,
@@ -69,7 +80,7 @@ impl Venue {
                 sequential::simulate(&*task.model, reviewer, folder, earlier, stopwatch, interrupt)?
             }
             Self::Agents { cluster, id, start } => {
-                let summary = task.hand_over(&cluster, id, start, folder, Tables::Copied)?;
+                let summary = task.hand_over(&cluster, id, start, folder, (Tables::Copied, Cores::Usual))?;
                 drop(cluster);
                 summary
             }
@@ -78,22 +89,34 @@ impl Venue {
     }
 
     /// Finishes a run whose rows are only for later runs to read, which call it `name`. Gives its tables, unless agents keep
-    /// them. Agents need a `scratch` folder, for notes on their work. In this process it `may_spread` over spare cores.
+    /// them. Agents need a `scratch` folder, for notes on their work.
     pub fn run_for_others(
         self,
         name: &str,
         scratch: Option<&Arc<Writer>>,
-        may_spread: bool,
+        cores: Cores,
         task: Task,
     ) -> anyhow::Result<(Summary, Option<Attachments>)> {
         Ok(match self {
             Self::Here => {
-                let (summary, tables) = in_process::simulate(&*task.model, name, task.interrupt, may_spread)?;
+                let (summary, tables) = match cores {
+                    Cores::One { .. } => in_process::simulate_aside(task.model, name, task.interrupt),
+                    _ => in_process::simulate(&*task.model, name, task.interrupt, cores == Cores::Spare),
+                }?;
                 (summary, Some(tables))
             }
             Self::Agents { cluster, id, start } => {
                 let scratch = scratch.context("a run on agents needs a folder")?;
-                (unless_stopped(task.hand_over(&cluster, id, start, scratch, Tables::LeftWithAgents)?)?, None)
+                (
+                    unless_stopped(task.hand_over(
+                        &cluster,
+                        id,
+                        start,
+                        scratch,
+                        (Tables::LeftWithAgents, cores),
+                    )?)?,
+                    None,
+                )
             }
         })
     }
@@ -106,11 +129,12 @@ impl Task<'_> {
         id: RunId,
         start: Start,
         folder: &Arc<Writer>,
-        tables: Tables,
+        (tables, cores): (Tables, Cores),
     ) -> anyhow::Result<Summary> {
         let Self { scenario, model, models, stopwatch, interrupt } = self;
         let spec = &model.spec();
         drop(model);
-        cluster.attend(id, Order { scenario, spec, models, folder, start, tables, stopwatch, interrupt })
+        cluster
+            .attend(id, Order { scenario, spec, models, folder, start, tables, cores, stopwatch, interrupt })
     }
 }

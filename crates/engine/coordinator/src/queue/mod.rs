@@ -65,8 +65,12 @@ impl Pool {
         self.0.len() as u32
     }
 
+    fn cores(&self) -> u32 {
+        self.0.values().map(|it| it.cores).sum()
+    }
+
     fn least_allotment(&self, demand: Demand) -> u32 {
-        let cores: u32 = self.0.values().map(|it| it.cores).sum();
+        let cores = self.cores();
         let for_memory = (demand.lps / LPS_FOR_A_CORE).div_ceil((cores / self.machines().max(1)).max(1));
         self.machines().div_ceil(MOST_ALLOTMENTS).max(FEWEST_MACHINES).max(for_memory)
     }
@@ -157,7 +161,10 @@ impl Queue {
             return None;
         }
         let limits = self.class_of(demand).map(|other| other.demand).chain([demand]);
-        let limit = limits.filter_map(|demand| demand.runs_at_once).min().unwrap_or(u32::MAX);
+        let in_this_pool =
+            |limit| if limit == Settings::ONE_FOR_EACH_CORE { pool.cores().max(1) } else { limit };
+        let limit =
+            limits.filter_map(|demand| demand.runs_at_once).map(in_this_pool).min().unwrap_or(u32::MAX);
         let room = limit.saturating_sub(self.class_of(demand).count() as u32);
         let waiting = 1 + queued.take_while(|entry| entry.demand.runs_at_once.is_none()).count() as u32;
         match demand.runs_at_once {

@@ -1,10 +1,11 @@
 //! The base or a project, under one seed.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use tidewarp::note;
-use tidewarp_assign::{Changes, CutOff, Equilibrium, FinishedRun, Iteration, Runner};
+use tidewarp::{Share, note};
+use tidewarp_assign::{Changes, CutOff, Equilibrium, Examination, FinishedRun, Iteration, Runner, Stride};
 
 use crate::project::Project;
 use crate::regions::Strains;
@@ -21,6 +22,8 @@ pub struct Branch {
     pub equilibrium: Equilibrium,
     /// By the iterations that it had then.
     pub findings: BTreeMap<usize, Findings>,
+    /// That of its last loading, until the findings are made.
+    examination: Option<Examination>,
 }
 
 /// What further runs have shown of a branch's last loading, in real vehicle-hours.
@@ -49,74 +52,101 @@ impl Branch {
         let naming = |error: anyhow::Error| {
             if error.is::<CutOff>() { error.context(format!("`{title}`")) } else { error }
         };
-        let equilibrium =
-            connected.as_ref().unwrap_or(start).branch(runner, name, changes).map_err(naming)?;
+        let equilibrium = match start.cordon() {
+            Some(_) => start.branch_within(runner, name, changes),
+            None => connected.as_ref().unwrap_or(start).branch(runner, name, changes),
+        };
+        let equilibrium = equilibrium.map_err(naming)?;
         runner.discard(connected.iter().map(Equilibrium::plans))?;
         let label = format!("{title}, seed {}", seed + 1);
-        Ok(Self { label, is_first: seed == 0, equilibrium, findings: BTreeMap::new() })
+        Ok(Self { label, is_first: seed == 0, equilibrium, findings: BTreeMap::new(), examination: None })
     }
 
     pub fn iterations(&self) -> &[Iteration] {
         self.equilibrium.own_iterations()
     }
 
-    /// `last` is the number of its last iteration, if that is known.
-    pub fn iterate(
+    /// In a region all of it is one run.
+    pub fn go_on(
         &mut self,
         runner: &mut SideRunner,
-        last: Option<usize>,
+        stride: Stride,
         expansion: f64,
         countdown: &Countdown,
     ) -> Result<()> {
-        let (number, equilibrium) = (self.iterations().len() + 1, &mut self.equilibrium);
-        let is_own = !runner.has_finished(&equilibrium.next_names()[0]);
-        let iteration =
-            equilibrium.iterate(runner, equilibrium.damping(last.unwrap_or(usize::MAX) - number))?;
-        countdown.count(is_own, percent(iteration.gap));
-        if is_own {
-            note(format_args!("{}, iteration {number:3}  {}", self.label, describe(iteration, expansion)));
+        let (label, search) = (&self.label, &mut self.equilibrium);
+        let tell = |number: usize, iteration: &Iteration, is_own| {
+            countdown.count(is_own, percent(iteration.gap));
+            if is_own {
+                note(format_args!("{label}, iteration {number:3}  {}", describe(iteration, expansion)));
+            }
+        };
+        let done = search.own_iterations().len();
+        if let Some(before) = search.stretch().cloned() {
+            let is_own = !runner.has_finished(&search.stretch_name(stride));
+            self.examination = search.stride(runner, stride)?;
+            (1..).zip(search.own_iterations()).skip(done).for_each(|(number, it)| tell(number, it, is_own));
+            return runner.discard([&before]);
         }
-        match equilibrium.own_iterations() {
-            [.., previous, last] => runner.discard_iteration(previous, last),
-            _ => Ok(()),
+        for (number, later) in (done + 1..).zip((0..stride.iterations).rev()) {
+            let is_own = !runner.has_finished(&search.next_names()[0]);
+            tell(number, search.iterate(runner, search.damping(stride.left.saturating_add(later)))?, is_own);
+            if let [.., previous, last] = search.own_iterations() {
+                runner.discard_iteration(previous, last)?;
+            }
         }
-    }
-
-    /// Makes the [`Findings`] of each, where it stands.
-    pub fn examine(
-        runner: &mut ChainRunner,
-        branches: &mut [&mut Self],
-        expansion: f64,
-        is_by_chance: bool,
-    ) -> Result<()> {
-        let found = runner.side_by_side(branches, |runner, branch| {
-            let tipping = branch.tipped_hours(runner, true)? - branch.tipped_hours(runner, false)?;
-            Ok((expansion * tipping, Strains::of(runner, &branch.equilibrium, expansion)?))
-        })?;
-        for (branch, (tipping, strains)) in branches.iter_mut().zip(found) {
-            let hides = expansion > 1.0 && branch.is_first;
-            let hidden = if hides { expansion * hidden_hours(runner, &branch.equilibrium)? } else { 0.0 };
-            let queues = (is_by_chance && branch.is_first).then(|| Queues::of(runner, &branch.equilibrium));
-            let queues = queues.transpose()?.unwrap_or_default();
-            branch.findings.insert(branch.iterations().len(), Findings { tipping, hidden, queues, strains });
+        if stride.examines {
+            let mut spent = Vec::new();
+            self.examination = Some(search.examine(runner, |run| spent.push(run))?);
+            runner.discard(&spent)?;
         }
         Ok(())
     }
 
-    fn tipped_hours(&self, runner: &mut SideRunner, seem_longer: bool) -> Result<f64> {
-        if !self.iterations().last().is_some_and(Iteration::has_forks) {
-            return Ok(0.0);
-        }
-        let tipped = self.equilibrium.tip(runner, seem_longer)?;
-        runner.discard([&tipped])?;
-        Ok(tipped.total("travel_ms")? as f64 / 3.6e6)
+    /// Makes its [`Findings`], if its last stride ended with an examination.
+    pub fn note_findings(
+        &mut self,
+        runner: &mut ChainRunner,
+        expansion: f64,
+        is_by_chance: bool,
+    ) -> Result<()> {
+        let Some(Examination { tipped_ms, strains }) = self.examination.take() else { return Ok(()) };
+        let [shorter, longer] = tipped_ms.unwrap_or_default().map(|ms| ms as f64 / 3.6e6);
+        let hides = expansion > 1.0 && self.is_first;
+        let hidden = if hides { expansion * hidden_hours(runner, &self.equilibrium)? } else { 0.0 };
+        let queues = (is_by_chance && self.is_first).then(|| Queues::of(runner, &self.equilibrium));
+        let (queues, strains) = (queues.transpose()?.unwrap_or_default(), Strains::of(&strains, expansion));
+        let tipping = expansion * (longer - shorter);
+        self.findings.insert(self.iterations().len(), Findings { tipping, hidden, queues, strains });
+        Ok(())
     }
+}
+
+/// Does some work for each of several searches. Those in regions get a core each, and the largest begin first, so that
+/// the last to end are short. The answers are in the items' order.
+pub fn for_each_search<T: Send, R: Send>(
+    runner: &mut ChainRunner,
+    items: Vec<T>,
+    search_of: impl Fn(&T) -> &Equilibrium,
+    work: impl Fn(&mut SideRunner, &mut T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let (mut within, mut whole): (Vec<_>, Vec<_>) =
+        items.into_iter().enumerate().partition(|(_, item)| search_of(item).cordon().is_some());
+    within.sort_by_key(|(_, item)| Reverse(search_of(item).trips()));
+    let bytes = within.first().map_or(0, |(_, item)| search_of(item).stretch_bytes());
+    let work = |runner: &mut SideRunner, (place, item): &mut (usize, T)| Ok((*place, work(runner, item)?));
+    let mut answers = runner.side_by_side_with(Share::OneCore { bytes }, &mut within, work)?;
+    answers.extend(runner.side_by_side(&mut whole, work)?);
+    answers.sort_by_key(|&(place, _)| place);
+    Ok(answers.into_iter().map(|(_, answer)| answer).collect())
 }
 
 /// The runs of a search's last iteration, but perhaps not the routes that were driven and their times.
 pub fn last_runs(search: &Equilibrium, but_driven: bool) -> impl Iterator<Item = &FinishedRun> {
-    search.own_iterations().last().into_iter().flat_map(move |last| {
+    let last = search.own_iterations().last().filter(|_| search.stretch().is_none());
+    let of_whole = last.into_iter().flat_map(move |last| {
         let driven = [&last.plans, &last.loading].into_iter().filter(move |_| !but_driven);
         driven.chain(&last.planned).chain([last.next_plans()])
-    })
+    });
+    of_whole.chain(search.stretch().filter(|_| !but_driven))
 }

@@ -6,11 +6,11 @@
 
 use anyhow::Result;
 use tidewarp::{Folder, Time, note};
-use tidewarp_assign::Equilibrium;
+use tidewarp_assign::{Equilibrium, Stride};
 use tidewarp_import::Provenance;
 use tidewarp_traffic::rules::Class;
 
-use crate::branch::{Branch, last_runs};
+use crate::branch::{Branch, for_each_search, last_runs};
 use crate::margins::Lever;
 use crate::names::roads_of;
 use crate::project::Project;
@@ -271,10 +271,12 @@ impl<'a> Cases<'a> {
         let lacking = cases.iter().enumerate().flat_map(|(case, (branches, starts, named))| {
             (branches.len()..starts.len()).map(move |seed| (case, &starts[seed], *named, seed))
         });
-        let started = runner
-            .side_by_side(&mut Vec::from_iter(lacking), |runner, &mut (case, start, named, seed)| {
-                Ok((case, Branch::start(runner, start, named, seed)?))
-            })?;
+        let started = for_each_search(
+            runner,
+            lacking.collect(),
+            |it| it.1,
+            |runner, &mut (case, start, named, seed)| Ok((case, Branch::start(runner, start, named, seed)?)),
+        )?;
         started.into_iter().for_each(|(case, branch)| cases[case].0.push(branch));
         Ok(())
     }
@@ -306,18 +308,24 @@ impl<'a> Cases<'a> {
         let done = all.iter().map(|(branch, _)| branch.iterations().len()).sum();
         let countdown = Countdown::new("iterations", done, all.iter().map(|(_, goal)| goal).sum());
         all.retain(|(branch, _)| branch.iterations().len() < limit);
-        runner.side_by_side(&mut all, |runner, (branch, goal)| {
-            (branch.iterations().len()..limit.min(*goal))
-                .try_for_each(|_| branch.iterate(runner, terms.iterations, expansion, &countdown))
-        })?;
-        let at_a_stage =
-            all.into_iter().map(|it| it.0).filter(|branch| terms.is_stage(branch.iterations().len()));
-        Branch::examine(
+        let own = Vec::from_iter(all.iter_mut());
+        for_each_search(
             runner,
-            &mut Vec::from_iter(at_a_stage),
-            expansion,
-            terms.clones_by_chance().is_some(),
+            own,
+            |(branch, _)| &branch.equilibrium,
+            |runner, (branch, goal)| {
+                let end = limit.min(*goal);
+                let left = terms.iterations.map_or(usize::MAX, |last| last - end);
+                let stride = Stride {
+                    iterations: end - branch.iterations().len(),
+                    left,
+                    examines: terms.is_stage(end),
+                };
+                branch.go_on(runner, stride, expansion, &countdown)
+            },
         )?;
+        let is_by_chance = terms.clones_by_chance().is_some();
+        all.into_iter().try_for_each(|(branch, _)| branch.note_findings(runner, expansion, is_by_chance))?;
         Ok(true)
     }
 }

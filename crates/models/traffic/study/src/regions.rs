@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use tidewarp::EarlierRun;
-use tidewarp_assign::{Equilibrium, strain_table};
+use tidewarp_assign::Equilibrium;
 
 use crate::branch::{Branch, last_runs};
 use crate::interval::{CONFIDENCE, Confidence};
@@ -95,18 +94,12 @@ impl Area {
 pub struct Strains(BTreeMap<[u32; 2], f64>);
 
 impl Strains {
-    /// Those of a search's last loading. One of the whole network has none.
-    pub fn of(runner: &mut SideRunner, search: &Equilibrium, expansion: f64) -> Result<Self> {
-        let mut hours = BTreeMap::new();
-        if let Some(run) = search.strain(runner)? {
-            let mut chain = runner.side.chain();
-            chain.fetch(&run.id)?.read(&strain_table(), EarlierRun::ALL_ROWS, |row| {
-                let &[_, _, link, to, more_ms, less_ms] = row else { unreachable!() };
-                hours.insert([link as u32, to as u32], expansion * (more_ms as f64 - less_ms as f64) / 3.6e6);
-            });
-            chain.keep_only_here(&run.id)?;
-        }
-        Ok(Self(hours))
+    /// From the rows of an [`tidewarp_assign::Examination`].
+    pub fn of(rows: &[[u64; 4]], expansion: f64) -> Self {
+        let hours = |&[link, to, more_ms, less_ms]: &[u64; 4]| {
+            ([link as u32, to as u32], expansion * (more_ms as f64 - less_ms as f64) / 3.6e6)
+        };
+        Self(rows.iter().map(hours).collect())
     }
 }
 

@@ -1,8 +1,8 @@
 //! A chain of runs, as a search for equilibrium uses it.
 
 use anyhow::{Result, ensure};
-use tidewarp::{Chain, ChainedRun, Exit, Folder, Scenario, Side, Summary};
-use tidewarp_assign::{CutOff, Equilibrium, FinishedRun, Iteration, Runner};
+use tidewarp::{Chain, ChainedRun, EarlierRun, Exit, Folder, Scenario, Share, Side, Summary};
+use tidewarp_assign::{CutOff, Equilibrium, FinishedRun, Iteration, Reader, Runner};
 use tidewarp_import::earlier_rules;
 use tidewarp_model::hash::mix;
 use tidewarp_results::hex;
@@ -77,8 +77,18 @@ impl<'a> ChainRunner<'a> {
         items: &mut [T],
         work: impl Fn(&mut SideRunner, &mut T) -> Result<R> + Sync,
     ) -> Result<Vec<R>> {
+        self.side_by_side_with(Share::Even, items, work)
+    }
+
+    /// As [`Chain::side_by_side_with`].
+    pub fn side_by_side_with<T: Send, R: Send>(
+        &mut self,
+        share: Share,
+        items: &mut [T],
+        work: impl Fn(&mut SideRunner, &mut T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
         let keeps_iterations = self.keeps_iterations;
-        let done = self.chain.side_by_side(items, |side, item| {
+        let done = self.chain.side_by_side_with(share, items, |side, item| {
             let mut runner = SideRunner { side, keeps_iterations, digests: Vec::new() };
             work(&mut runner, item).map(|answer| (runner.digests, answer))
         })?;
@@ -180,6 +190,13 @@ impl Runner for SideRunner<'_, '_, '_, '_> {
         }
         self.digests.push(run.digest.clone());
         Ok(finished(run))
+    }
+}
+
+impl Reader for SideRunner<'_, '_, '_, '_> {
+    fn take_tables(&mut self, run: &FinishedRun) -> Result<EarlierRun> {
+        let mut chain = self.side.chain();
+        chain.fetch(&run.id).and_then(|tables| chain.keep_only_here(&run.id).map(|()| tables))
     }
 }
 

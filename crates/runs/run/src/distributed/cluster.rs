@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::follower::{Order, QUESTION_LIMIT, RunFollower};
 use super::local::LocalCluster;
 use super::{ClusterFile, Runtime, live_page};
+use crate::Cores;
 use crate::access::Access;
 use crate::exit::{Exit, from_client};
 use crate::interrupt::{self, Interrupt};
@@ -152,12 +153,17 @@ impl Cluster {
     /// Starts or resumes a run, and stays with it to its end.
     pub(crate) fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
         let run = Run { agents: self.agents.clone(), id };
-        let Self { job: Job { settings, .. }, engine, advice, folder: home, .. } = self;
+        let Self { engine, advice, folder: home, .. } = self;
+        let mut job = self.job.clone();
+        if let Cores::One { bytes } = order.cores {
+            job.settings = job.settings.for_one_core(bytes);
+        }
+        let settings = &job.settings;
         let follower = RunFollower {
             run,
             engine,
             settings,
-            patch: self.job.patch(),
+            patch: job.patch(),
             order,
             advice,
             home,

@@ -57,6 +57,7 @@ pub struct Order<'a> {
     pub folder: &'a Arc<Writer>,
     pub start: Start,
     pub tables: Tables,
+    pub cores: crate::Cores,
     pub stopwatch: &'a Stopwatch,
     pub interrupt: &'a Interrupt,
 }
@@ -208,7 +209,11 @@ impl RunFollower<'_> {
         let (mut saved_s, mut overview) = (None, None);
         let failure = {
             let mut show = pin!(async {
-                monitor.show_until_the_end(self.order.tables == Tables::LeftWithAgents).await;
+                match self.order.cores {
+                    // It has no progress to show, and there may be hundreds.
+                    crate::Cores::One { .. } => drop(watch.end().await),
+                    _ => monitor.show_until_the_end(self.order.tables == Tables::LeftWithAgents).await,
+                }
                 saved_s = Some(self.order.stopwatch.seconds());
                 let last_look = async { tokio::join!(monitor.extend_timeline(), self.run.overview()).1.ok() };
                 overview = timeout(TIMELINE_LIMIT, last_look).await.ok().flatten();

@@ -3,10 +3,13 @@
 pub mod lock_step;
 pub mod spare_cores;
 
+use std::sync::mpsc::{RecvTimeoutError, channel};
+
 use tidewarp_results::{State, Summary, named_totals};
 use tidewarp_rows::{RowDigest, attachment_key, encode_part};
 
 use self::spare_cores::{Core, share_out};
+use crate::FOLDER_INTERVAL;
 use crate::exit::Exit;
 use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;
@@ -52,4 +55,27 @@ pub fn simulate(
     }
     let model = named_totals(&spec, &oracle.outcome().totals);
     Ok((Summary { state: State::Finished, model, ..Summary::of_rows(&spec.tables, &digests) }, tables))
+}
+
+/// The same on a thread of its own, for a model whose calls are too long to wait for. An interruption leaves that thread behind.
+pub fn simulate_aside(
+    model: Box<dyn AnyModel>,
+    id: &str,
+    interrupt: &Interrupt,
+) -> anyhow::Result<(Summary, Attachments)> {
+    let ((sender, receiver), id, theirs) = (channel(), id.to_owned(), interrupt.clone());
+    let thread = std::thread::Builder::new()
+        .spawn(move || sender.send(simulate(&*model, &id, &theirs, false)).ok())?;
+    loop {
+        match receiver.recv_timeout(FOLDER_INTERVAL) {
+            Ok(outcome) => return outcome,
+            Err(RecvTimeoutError::Timeout) if interrupt.is_raised() => {
+                return Err(Exit::Stopped.because(interrupt::REASON));
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => {
+                std::panic::resume_unwind(thread.join().expect_err("only a panic sends nothing"))
+            }
+        }
+    }
 }

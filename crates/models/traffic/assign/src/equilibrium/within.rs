@@ -3,18 +3,21 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Scenario};
 
 use super::{Equilibrium, Runner, project_key, with};
 use crate::changes::Changes;
 use crate::iteration::FinishedRun;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct RegionRuns {
     cordon: FinishedRun,
     background: FinishedRun,
     /// Those of the whole network.
     pub all_trips: u64,
+    /// The last that it has had.
+    pub stretch: Option<FinishedRun>,
 }
 
 impl Equilibrium {
@@ -46,7 +49,7 @@ impl Equilibrium {
             prefix,
             trips: cordon.total("trips")?,
             plans: cordon.clone(),
-            region: Some(RegionRuns { cordon, background, all_trips: self.trips }),
+            region: Some(RegionRuns { cordon, background, all_trips: self.trips, stretch: None }),
             ..self.clone()
         })
     }
@@ -62,7 +65,7 @@ impl Equilibrium {
     }
 
     /// Makes the run that tells what its last loading does to the queues beyond its region, if it has one.
-    pub fn strain(&self, runner: &mut dyn Runner) -> Result<Option<FinishedRun>> {
+    pub(super) fn strain(&self, runner: &mut dyn Runner) -> Result<Option<FinishedRun>> {
         let (Some(region), Some(last)) = (&self.region, self.own_iterations().last()) else {
             return Ok(None);
         };

@@ -3,3 +3,4 @@
 mod loadings;
 mod rig;
 mod routes;
+mod stretches;

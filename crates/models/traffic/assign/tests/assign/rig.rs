@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_assign::{Admission, ChoosingLoading, FinishedRun, FirstPlans, Loading, Replanning, Runner};
-use tidewarp_model::{EarlierRuns, Model, Scenario};
-use tidewarp_rows::{AttachedRuns, attachment_key, encode_part, read_words};
+use tidewarp_assign::{
+    Admission, ChoosingLoading, Cordon, FinishedRun, FirstPlans, Loading, Reader, Replanning, Runner, Strain,
+    Stretch, StretchAccount,
+};
+use tidewarp_model::{EarlierRun, EarlierRuns, Model, Scenario};
+use tidewarp_rows::{AttachedRuns, attachment_key, digest_without_asides, encode_part, read_words};
 use tidewarp_traffic::{City, choice_tables};
 
 /// A congested town of 12,000 trips, with a closure.
@@ -49,11 +52,15 @@ impl Memory {
     fn run_as<M: Model>(&mut self, name: &str, scenario: &Scenario) -> Option<FinishedRun> {
         let model: M = M::accepts(scenario).then(|| self.model(scenario))?;
         let (spec, (outcome, rows)) = (model.spec(), tidewarp_sequential::run(&model).unwrap());
+        let mut digests = Vec::new();
         for (table, words) in spec.tables.iter().zip(rows) {
-            self.0.insert(attachment_key(name, &table.name, 0), encode_part(table, &words).unwrap().parquet);
+            let part = encode_part(table, &words).unwrap();
+            self.0.insert(attachment_key(name, &table.name, 0), part.parquet);
+            digests.push(part.digest);
         }
+        let digest = format!("{:016x}", digest_without_asides(&spec.tables, &digests));
         let totals = spec.totals.into_iter().map(|total| total.name).zip(outcome.totals).collect();
-        Some(FinishedRun { id: name.into(), digest: String::new(), totals })
+        Some(FinishedRun { id: name.into(), digest, totals })
     }
 }
 
@@ -63,10 +70,20 @@ impl Runner for Memory {
     }
 
     fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> anyhow::Result<FinishedRun> {
-        let run = self.run_as::<FirstPlans<City>>(name, &scenario);
+        let run = self.run_as::<StretchAccount>(name, &scenario);
+        let run = run.or_else(|| self.run_as::<Stretch<City>>(name, &scenario));
+        let run = run.or_else(|| self.run_as::<Cordon<City>>(name, &scenario));
+        let run = run.or_else(|| self.run_as::<Strain<City>>(name, &scenario));
+        let run = run.or_else(|| self.run_as::<FirstPlans<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Admission<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<ChoosingLoading<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Loading<City>>(name, &scenario));
         Ok(run.or_else(|| self.run_as::<Replanning<City>>(name, &scenario)).unwrap())
+    }
+}
+
+impl Reader for Memory {
+    fn take_tables(&mut self, run: &FinishedRun) -> anyhow::Result<EarlierRun> {
+        Ok(self.runs().named(&run.id))
     }
 }

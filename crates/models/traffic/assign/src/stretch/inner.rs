@@ -1,0 +1,93 @@
+//! Carries out the runs within a stretch, one after another, by the sequential engine.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use fixedbitset::FixedBitSet;
+use tidewarp_model::{EarlierRun, EarlierRuns, LpSet, Model, Scenario};
+use tidewarp_rows::{RowDigest, digest_without_asides};
+use tidewarp_sequential::{Oracle, Sequential};
+
+use super::store::{Rows, Store};
+use crate::plans::Plans;
+use crate::roads::{BaseNetwork, Roads};
+use crate::{Admission, ChoosingLoading, FinishedRun, Reader, Replanning, Runner, Strain};
+
+/// Each of its runs has its name for an id.
+pub struct InnerRunner<N> {
+    store: Arc<Store>,
+    /// The intersections at which a loading may do anything before a vehicle has come. `None` for all.
+    starters: Option<FixedBitSet>,
+    network: PhantomData<N>,
+}
+
+impl<N: BaseNetwork> InnerRunner<N> {
+    pub fn new(store: Arc<Store>, roads: &Roads<N>) -> Self {
+        // Rules change by the clock, wherever they are.
+        let starters = roads.region.as_ref().filter(|_| roads.rulebook().is_none()).map(|region| {
+            let mut starters = FixedBitSet::with_capacity(roads.intersections() as usize);
+            region
+                .cordon
+                .read(&Plans::tables()[0], EarlierRun::ALL_ROWS, |row| starters.insert(row[1] as usize));
+            // Any intersection with an exit into the region may be a fork, and so have a row.
+            let inside = Vec::from_iter((0..roads.intersections()).filter(|&at| !region.excludes(at)));
+            for some in inside.chunks(1 << 12) {
+                starters.extend(roads.links(&LpSet::new(some.into())).iter().map(|link| link.from as usize));
+            }
+            starters
+        });
+        Self { store, starters, network: PhantomData }
+    }
+
+    fn run_as<M: Model>(
+        &self,
+        name: &str,
+        scenario: &Scenario,
+        starters: Option<&FixedBitSet>,
+    ) -> Result<FinishedRun> {
+        let model = M::from_scenario(scenario)?;
+        let starts = |lps: &LpSet| starters.is_none_or(|it| lps.iter().any(|lp| it.contains(lp as usize)));
+        let (spec, mut run) = (model.spec(), Oracle::with_dormant_tiles(&model, |lps| !starts(lps))?);
+        while run.advance(u64::MAX)? {}
+        let totals =
+            spec.totals.into_iter().map(|total| total.name).zip(run.outcome().totals.clone()).collect();
+        let tables = spec
+            .tables
+            .iter()
+            .zip(run.rows())
+            .map(|(table, words)| Rows::new(table.clone(), std::mem::take(words)));
+        let tables = Vec::from_iter(tables);
+        let digests = Vec::from_iter(tables.iter().map(|it| RowDigest::of_rows(it.table.width(), &it.words)));
+        self.store.add(name.into(), tables.into());
+        let digest = format!("{:016x}", digest_without_asides(&spec.tables, &digests));
+        Ok(FinishedRun { id: name.into(), digest, totals })
+    }
+}
+
+impl<N: BaseNetwork> Runner for InnerRunner<N> {
+    fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> Result<FinishedRun> {
+        let scenario = &Scenario { earlier_runs: EarlierRuns(Some(self.store.clone())), ..scenario };
+        if Strain::<N>::accepts(scenario) {
+            self.run_as::<Strain<N>>(name, scenario, None)
+        } else if Replanning::<N>::accepts(scenario) {
+            self.run_as::<Replanning<N>>(name, scenario, None)
+        } else if Admission::<N>::accepts(scenario) {
+            self.run_as::<Admission<N>>(name, scenario, None)
+        } else if ChoosingLoading::<N>::accepts(scenario) {
+            self.run_as::<ChoosingLoading<N>>(name, scenario, self.starters.as_ref())
+        } else {
+            bail!("{name} is no run of an iteration")
+        }
+    }
+
+    fn has_finished(&self, _: &str) -> bool {
+        false
+    }
+}
+
+impl<N: BaseNetwork> Reader for InnerRunner<N> {
+    fn take_tables(&mut self, run: &FinishedRun) -> Result<EarlierRun> {
+        Ok(EarlierRuns(Some(self.store.clone())).named(&run.id))
+    }
+}
