@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use crate::cluster::Machines;
 use crate::finished_studies::assign;
+use crate::regions;
 use crate::rig::Rig;
 
 /// The name and the digest of each run, in order.
@@ -66,6 +67,19 @@ fn a_ranking_goes_on_when_every_part_is_lost() {
     rig.ok("assign town/scenario.toml --iterations 1 --sequential --no-report --out study");
     let line = "rank study lane.toml --seeds 2 --iterations 1 --region 0";
     lose_all_parts_before(line, &rig, "seed-2-project-1-diversions");
+}
+
+#[test]
+fn a_regions_stretches_are_the_same_on_a_cluster_that_loses_every_part() {
+    let rig = regions::study(
+        &[("in", [1, 2, 9, 5400]), ("neck", [2, 3, 1, 900]), ("out", [3, 4, 9, 5400])],
+        "1,4,1500",
+    );
+    rig.write("project.toml", regions::WIDEN);
+    let done = rig.json("study/study.json")["iterations"].as_u64().unwrap();
+    // Runs that are side by side wait for one that is held.
+    let second = format!("seed-1-project-1-region-1-base-{0:03}-to-{0:03}", done + 3);
+    lose_all_parts_before("rank study project.toml --seeds 2 --iterations 3 --region 1", &rig, &second);
 }
 
 #[test]

@@ -5,11 +5,11 @@ use serde_json::Value;
 use crate::fork::fork;
 use crate::rig::Rig;
 
-const WIDEN: &str = "[[change]]\nlinks = ['neck']\ncapacity = 5400";
+pub const WIDEN: &str = "[[change]]\nlinks = ['neck']\ncapacity = 5400";
 const CLOSE: &str = "[[close]]\nlinks = ['neck']";
 
 /// Each link has its nodes, its kilometres, which are minutes too, and its capacity. 4,000 trips far away have nothing to do with them.
-fn study(links: &[(&str, [u32; 4])], trips: &str) -> Rig {
+pub fn study(links: &[(&str, [u32; 4])], trips: &str) -> Rig {
     let rig = fork(0, 0);
     let row = |(id, [from, to, km, capacity]): &(&str, [u32; 4])| {
         format!("{id},{from},{to},{km}000,{capacity},1,60\n")

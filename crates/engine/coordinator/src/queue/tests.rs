@@ -82,6 +82,13 @@ impl Rig {
 }
 
 #[test]
+fn runs_of_one_core_start_as_long_as_there_is_a_core() {
+    let mut rig = Rig::new(2, &[at_once(Settings::ONE_FOR_EACH_CORE); 6]);
+    rig.pool.0.values_mut().for_each(|it| it.memory_bytes = 64 << 30);
+    assert_eq!((rig.serve().len(), rig.serve_after(1).len(), rig.serve().len()), (4, 1, 0));
+}
+
+#[test]
 fn a_run_waits_only_for_earlier_ones_of_its_size() {
     let mut rig = Rig::new(100, &[at_once(1), at_once(1), TOWN, at_once(1), at_once(1)]);
     assert_eq!(rig.serve(), [ALL_MACHINES; 2]);

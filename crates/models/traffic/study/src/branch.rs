@@ -13,7 +13,14 @@ use crate::runner::{ChainRunner, SideRunner};
 use crate::sampled_queues::Queues;
 use crate::sampled_signals::hidden_hours;
 use crate::study::{describe, percent};
+use crate::terms::Terms;
 use crate::time_left::Countdown;
+
+/// All cases are brought to so many iterations, and then to each multiple of the next, so that there are figures all along.
+pub const FIRST_STEP: usize = 2;
+pub const STEP: usize = 5;
+/// A stretch reads the whole network, so a small region takes several steps in one. This many links are a few minutes' work to lose.
+const LINKS_IN_A_STRETCH: u64 = 250_000_000;
 
 pub struct Branch {
     /// What the terminal calls it.
@@ -64,6 +71,23 @@ impl Branch {
 
     pub fn iterations(&self) -> &[Iteration] {
         self.equilibrium.own_iterations()
+    }
+
+    /// How far it goes when all are to reach `limit`, and it is to have `goal` iterations in the end.
+    pub fn stride(&self, terms: &Terms, limit: usize, goal: usize) -> Stride {
+        let (done, mut end) = (self.iterations().len(), limit.min(goal));
+        if let Some(links) =
+            self.equilibrium.cordon().and_then(|run| run.total("links").ok()).filter(|_| done > 0)
+        {
+            while end + STEP <= goal
+                && !terms.is_stage(end)
+                && links * (end + STEP - done) as u64 <= LINKS_IN_A_STRETCH
+            {
+                end += STEP;
+            }
+        }
+        let left = terms.iterations.map_or(usize::MAX, |last| last - end);
+        Stride { iterations: end - done, left, examines: terms.is_stage(end) }
     }
 
     /// In a region all of it is one run.
@@ -122,18 +146,18 @@ impl Branch {
     }
 }
 
-/// Does some work for each of several searches. Those in regions get a core each, and the largest begin first, so that
+/// Does some work for each of several searches, which comes with its number of iterations. Those in regions get a core each, and the largest begin first, so that
 /// the last to end are short. The answers are in the items' order.
 pub fn for_each_search<T: Send, R: Send>(
     runner: &mut ChainRunner,
     items: Vec<T>,
-    search_of: impl Fn(&T) -> &Equilibrium,
+    search_of: impl Fn(&T) -> (&Equilibrium, usize),
     work: impl Fn(&mut SideRunner, &mut T) -> Result<R> + Sync,
 ) -> Result<Vec<R>> {
     let (mut within, mut whole): (Vec<_>, Vec<_>) =
-        items.into_iter().enumerate().partition(|(_, item)| search_of(item).cordon().is_some());
-    within.sort_by_key(|(_, item)| Reverse(search_of(item).trips()));
-    let bytes = within.first().map_or(0, |(_, item)| search_of(item).stretch_bytes());
+        items.into_iter().enumerate().partition(|(_, item)| search_of(item).0.cordon().is_some());
+    within.sort_by_key(|(_, item)| Reverse(search_of(item).0.trips() * search_of(item).1 as u64));
+    let bytes = within.iter().map(|(_, item)| search_of(item).0.stretch_bytes()).max().unwrap_or(0);
     let work = |runner: &mut SideRunner, (place, item): &mut (usize, T)| Ok((*place, work(runner, item)?));
     let mut answers = runner.side_by_side_with(Share::OneCore { bytes }, &mut within, work)?;
     answers.extend(runner.side_by_side(&mut whole, work)?);

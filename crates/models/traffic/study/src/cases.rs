@@ -6,11 +6,11 @@
 
 use anyhow::Result;
 use tidewarp::{Folder, Time, note};
-use tidewarp_assign::{Equilibrium, Stride};
+use tidewarp_assign::Equilibrium;
 use tidewarp_import::Provenance;
 use tidewarp_traffic::rules::Class;
 
-use crate::branch::{Branch, for_each_search, last_runs};
+use crate::branch::{Branch, FIRST_STEP, STEP, for_each_search, last_runs};
 use crate::margins::Lever;
 use crate::names::roads_of;
 use crate::project::Project;
@@ -22,8 +22,6 @@ use crate::time_left::Countdown;
 use crate::verdict::Verdict;
 
 pub const BASE: &str = "base";
-const FIRST_STEP: usize = 2;
-const STEP: usize = 5;
 /// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
 const OVERTIME_MS: Time = 24 * 3_600_000;
 
@@ -75,14 +73,25 @@ impl<'a> Cases<'a> {
         };
         let wanted = terms.first_effort();
         cases.reseed(runner, wanted.seeds)?;
+        let (mut trials, mut regions) = (Vec::new(), Vec::new());
         for &(ref name, project) in projects {
             // A region is drawn round the trips that the study has.
             let reach_minutes = terms.first_reach_minutes().filter(|_| project.connected_trips == 0);
+            regions.push(reach_minutes.map(|minutes| Region::first(name, minutes)));
             let (name, areas) = (name.clone(), Vec::new());
-            let mut trial =
-                Trial { name, project, areas, reached: None, wanted, is_at_full_reach: false, work: 0.0 };
-            let region = reach_minutes.map(|minutes| Region::first(&trial.name, minutes));
-            trial.areas.push(cases.open(runner, &trial, region)?);
+            trials.push(Trial {
+                name,
+                project,
+                areas,
+                reached: None,
+                wanted,
+                is_at_full_reach: false,
+                work: 0.0,
+            });
+        }
+        let areas = cases.open(runner, trials.iter().zip(regions).collect())?;
+        for (mut trial, area) in trials.into_iter().zip(areas) {
+            trial.areas.push(area);
             trial.work = cases.work_of(&trial.areas, wanted);
             cases.announce(&trial);
             cases.trials.push(trial);
@@ -117,7 +126,7 @@ impl<'a> Cases<'a> {
                 (Lever::Reach, Some(region)) if !trial.is_at_full_reach => {
                     let next = region.next(&verdict.beyond, verdict.vehicle_hours_saved.mean);
                     let effort = Effort { area: area + 1, seeds, iterations };
-                    let next = [self.open(runner, trial, Some(next))?];
+                    let next = self.open(runner, vec![(trial, Some(next))])?;
                     let work = self.work_of(&next, effort);
                     // The first region is only there to check the second.
                     if area > 0 && !self.terms.affords(effort, trial.work + work) {
@@ -208,16 +217,20 @@ impl<'a> Cases<'a> {
         Ok(())
     }
 
-    /// A project's next area. Its region is drawn under the first seed, to see how large it is.
-    fn open(&self, runner: &mut ChainRunner, trial: &Trial, region: Option<Region>) -> Result<Area> {
-        let Some(mut region) = region else { return Ok(Area::default()) };
-        region.starts = runner.side_by_side(&mut [()], |runner, ()| {
-            region.draw(runner, trial.areas.len(), trial.project, &self.starts[0])
+    /// The next area of each of some projects. Its region is drawn under the first seed, to see how large it is.
+    fn open(&self, runner: &mut ChainRunner, mut wanted: Vec<(&Trial, Option<Region>)>) -> Result<Vec<Area>> {
+        runner.side_by_side(&mut wanted, |runner, (trial, region)| {
+            let Some(region) = region else { return Ok(()) };
+            region.starts = vec![region.draw(runner, trial.areas.len(), trial.project, (&self.starts, 0))?];
+            Ok(())
         })?;
-        if region.is_most_of(self.terms.links() as f64 / self.expansion) {
-            return region.discard_starts(runner).map(|()| Area::default());
-        }
-        Ok(Area { region: Some(region), project: Vec::new() })
+        let area = |(_, region): (_, Option<Region>)| match region {
+            Some(region) if region.is_most_of(self.terms.links() as f64 / self.expansion) => {
+                region.discard_starts(runner).map(|()| Area::default())
+            }
+            region => Ok(Area { region, project: Vec::new() }),
+        };
+        wanted.into_iter().map(area).collect()
     }
 
     fn announce(&self, trial: &Trial) {
@@ -257,9 +270,9 @@ impl<'a> Cases<'a> {
                     cases.push((project, &starts[..seeds], named));
                     continue;
                 };
-                let mut undrawn = Vec::from_iter(&starts[region.starts.len()..seeds]);
-                let drawn = runner.side_by_side(&mut undrawn, |runner, whole| {
-                    region.draw(runner, place, trial.project, whole)
+                let mut undrawn = Vec::from_iter(region.starts.len()..seeds);
+                let drawn = runner.side_by_side(&mut undrawn, |runner, &mut seed| {
+                    region.draw(runner, place, trial.project, (starts, seed))
                 })?;
                 region.starts.extend(drawn);
                 cases.extend([
@@ -274,7 +287,7 @@ impl<'a> Cases<'a> {
         let started = for_each_search(
             runner,
             lacking.collect(),
-            |it| it.1,
+            |it| (it.1, 1),
             |runner, &mut (case, start, named, seed)| Ok((case, Branch::start(runner, start, named, seed)?)),
         )?;
         started.into_iter().for_each(|(case, branch)| cases[case].0.push(branch));
@@ -308,21 +321,12 @@ impl<'a> Cases<'a> {
         let done = all.iter().map(|(branch, _)| branch.iterations().len()).sum();
         let countdown = Countdown::new("iterations", done, all.iter().map(|(_, goal)| goal).sum());
         all.retain(|(branch, _)| branch.iterations().len() < limit);
-        let own = Vec::from_iter(all.iter_mut());
+        let strides = all.iter_mut().map(|(branch, goal)| (branch.stride(terms, limit, *goal), branch));
         for_each_search(
             runner,
-            own,
-            |(branch, _)| &branch.equilibrium,
-            |runner, (branch, goal)| {
-                let end = limit.min(*goal);
-                let left = terms.iterations.map_or(usize::MAX, |last| last - end);
-                let stride = Stride {
-                    iterations: end - branch.iterations().len(),
-                    left,
-                    examines: terms.is_stage(end),
-                };
-                branch.go_on(runner, stride, expansion, &countdown)
-            },
+            strides.collect(),
+            |(stride, branch)| (&branch.equilibrium, stride.iterations),
+            |runner, (stride, branch)| branch.go_on(runner, *stride, expansion, &countdown),
         )?;
         let is_by_chance = terms.clones_by_chance().is_some();
         all.into_iter().try_for_each(|(branch, _)| branch.note_findings(runner, expansion, is_by_chance))?;

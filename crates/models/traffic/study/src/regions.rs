@@ -56,10 +56,13 @@ impl Region {
         runner: &mut SideRunner,
         area: usize,
         project: &Project,
-        whole: &Equilibrium,
+        (wholes, seed): (&[Equilibrium], usize),
     ) -> Result<Equilibrium> {
-        let name = format!("{}-{}", self.name, area + 1);
-        whole.within(runner, &name, &project.changes, self.reach_ms, &self.strained)
+        let (name, whole) = (format!("{}-{}", self.name, area + 1), &wholes[seed]);
+        match self.starts.first().and_then(|first| whole.within_that_of(&name, [&wholes[0], first])) {
+            Some(same) => Ok(same),
+            None => whole.within(runner, &name, &project.changes, self.reach_ms, &self.strained),
+        }
     }
 
     /// Those that its trips drive in one loading.

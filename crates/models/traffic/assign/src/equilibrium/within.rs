@@ -31,7 +31,7 @@ impl Equilibrium {
         reach_ms: u32,
         strained: &BTreeSet<LpId>,
     ) -> Result<Self> {
-        let background = self.iterations.last().context("there is no loading to replay")?.loading.clone();
+        let background = &self.iterations.last().context("there is no loading to replay")?.loading;
         let around =
             Vec::from_iter(BTreeSet::from_iter(changes.values().flat_map(|link| [link.from, link.to])));
         let (plans, loading, prefix) = (&self.plans.id, &background.id, format!("{}{name}-", self.prefix));
@@ -40,18 +40,29 @@ impl Equilibrium {
             "cordon={{plans='{plans}',loading='{loading}',around='{around:?}',strained='{strained:?}',reach_ms={reach_ms}}}"
         );
         let scenario = with(&self.scenario, [project_key(changes)?, keys]);
-        let cordon = runner.run(&format!("{prefix}cordon"), scenario, &[&self.plans, &background])?;
-        Ok(Self {
+        let cordon = runner.run(&format!("{prefix}cordon"), scenario, &[&self.plans, background])?;
+        Ok(self.in_region(name, cordon, background.clone()))
+    }
+
+    /// As [`Self::within`], if `other` is that region of `whole`, and that has the same plans as this. A generated city's seeds all do.
+    pub fn within_that_of(&self, name: &str, [whole, other]: [&Self; 2]) -> Option<Self> {
+        let RegionRuns { cordon, background, .. } = other.region.clone()?;
+        (whole.plans.digest == self.plans.digest).then(|| self.in_region(name, cordon, background))
+    }
+
+    fn in_region(&self, name: &str, cordon: FinishedRun, background: FinishedRun) -> Self {
+        let (loading, prefix) = (&background.id, format!("{}{name}-", self.prefix));
+        Self {
             scenario: with(
                 &self.scenario,
                 [format!("region={{cordon='{}',background='{loading}'}}", cordon.id)],
             ),
             prefix,
-            trips: cordon.total("trips")?,
+            trips: cordon.total("trips").unwrap_or(0),
             plans: cordon.clone(),
             region: Some(RegionRuns { cordon, background, all_trips: self.trips, stretch: None }),
             ..self.clone()
-        })
+        }
     }
 
     /// The trips that it drives.

@@ -36,12 +36,14 @@ fn stretches_give_the_rows_of_ordinary_runs() {
         // Short trips leave most of the town to lie dormant.
         let keys = [format!("seed={draw}"), format!("demand.mean_links={}", [4, 12, 30][draw as usize % 3])];
         let (scenario, mut memory) =
-            (town(&[&keys[0], &keys[1], "city.intersections=4096"]), Memory::default());
+            (town(&[&keys[0], &keys[1], "city.intersections=4096", "demand.trips=24000"]), Memory::default());
         let mut study = Equilibrium::start(&mut memory, &scenario, Rule::Saving).unwrap();
         study.iterate(&mut memory, study.damping(0)).unwrap();
         let city = SyntheticTraffic::from_scenario(&scenario).unwrap().network;
-        let busy =
-            Vec::from_iter(city.all_links().filter(|link| link.lanes > 1.0 && link.to.abs_diff(2000) < 400));
+        let busy = Vec::from_iter(city.all_links().filter(|link| {
+            link.lanes > 1.0
+                && (0..2).all(|axis| (city.location(link.to)[axis] / city.size_m()[axis] - 0.5).abs() < 0.1)
+        }));
         let link = busy[mix(draw) as usize % busy.len()];
         let change =
             LinkChange { closed: draw % 2 == 0, headway_ms: 8 * link.headway_ms, ..LinkChange::of(&link) };
