@@ -6,8 +6,8 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain, Stretch,
-    StretchAccount,
+    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
+    Stretch, StretchAccount,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -22,6 +22,8 @@ fn main() -> ExitCode {
         .with::<Stretch<Imported>>()
         .with::<FirstPlans<City>>()
         .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
+        .with::<Contraction<City>>()
+        .with::<Contraction<Imported>>()
         .with::<Cordon<City>>()
         .with::<Cordon<Imported>>()
         .with::<Strain<City>>()

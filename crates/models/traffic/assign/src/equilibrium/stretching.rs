@@ -80,6 +80,7 @@ impl Equilibrium {
     ) -> Result<Self> {
         let (mut branch, name) = (self.named_branch(name), format!("{}{name}-diversions", self.prefix));
         branch.scenario.overrides.push(super::project_key(changes)?);
+        branch.hierarchy = None;
         let (account, stretch) = branch.order(runner, &name, Errand::Divert(name.clone()))?;
         branch.plans = FinishedRun { id: stretch.id, ..account.plans };
         branch.unless_cut_off()
@@ -114,7 +115,12 @@ impl Equilibrium {
         let order = serde_json::to_string(&serde_json::to_string(&(&*self, errand))?)?;
         let after = self.stretch().map(|run| format!("stretch.after='{}'", run.id));
         let scenario = with(&self.scenario, [format!("stretch.order={order}")].into_iter().chain(after));
-        let stretch = self.run(runner, name, scenario, &Vec::from_iter(self.stretch()))?;
+        let stretch = self.run(
+            runner,
+            name,
+            scenario,
+            &Vec::from_iter(self.stretch().into_iter().chain(&self.hierarchy)),
+        )?;
         let copy =
             runner.run(&format!("{name}-account"), StretchAccount::scenario(&stretch)?, &[&stretch])?;
         self.region.as_mut().context("only a region has stretches")?.stretch = Some(stretch.clone());

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Cordon, FinishedRun, FirstPlans, Loading, Reader, Replanning, Runner, Strain,
-    Stretch, StretchAccount,
+    Admission, ChoosingLoading, Contraction, Cordon, FinishedRun, FirstPlans, Loading, Reader, Replanning,
+    Runner, Strain, Stretch, StretchAccount,
 };
 use tidewarp_model::{EarlierRun, EarlierRuns, Model, Scenario};
 use tidewarp_rows::{AttachedRuns, attachment_key, digest_without_asides, encode_part, read_words};
@@ -75,6 +75,7 @@ impl Runner for Memory {
         let run = run.or_else(|| self.run_as::<Cordon<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Strain<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<FirstPlans<City>>(name, &scenario));
+        let run = run.or_else(|| self.run_as::<Contraction<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Admission<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<ChoosingLoading<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Loading<City>>(name, &scenario));
