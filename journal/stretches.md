@@ -24,3 +24,26 @@ One bridge took nearly 400 runs, and each had an allotment of ten machines that 
 - A generated city's seeds all have the same plans, so they share one cordon.
 
 `assign/tests/assign/stretches.rs` sets stretches against ordinary runs: every inner digest and total, the tipping, the strains and the last plans.
+
+## What was measured
+
+Each figure is one run on a crowded machine, before searches had a hierarchy. The stretches are of a debug build, and the ordinary runs of a release build, so the gains are understated.
+
+| 130,000 intersections and 2.6 million trips: a bridge in regions of 4 and 8 minutes, with 2 seeds and 2 iterations | ordinary runs | stretches |
+|---|---|---|
+| Hours saved | 17.4, from 13.1 to 37.4 | The same, as were the gap and the switches of each iteration |
+| Core-seconds, without the first plans and the cordons | 774 | 534 |
+
+The cordons took 213 core-seconds there for two seeds. Sharing one spares four fifths of that with the usual five. Reading the replayed delays once, and the longer stretches, were not measured by themselves.
+
+The main job's own two million intersections, with only 100,000 trips, show what is left of the fixed cost. A region of 16 minutes then has 1,469 trips. A stretch of 2 iterations took 6.5 to 7.5 core-seconds, and one of 18 with its
+examination 39 to 58. So an iteration costs about 2 core-seconds where it cost 170, though that figure had the delays of 40 million trips to read. What is left is the sequential engine's pass over every LP in each replanning and admission,
+and the tiles that are laid out anew for each loading. The command's peak was 1.9 GB, with the graphs of both cases and its own 0.4 GB.
+
+On three agents with a small city, `benchmarks/study/ranking.py` destroyed one every 20 s. After nine losses the ranking had the digest of the calm one, and had taken 192 s for 119.
+
+## What is not known
+
+- No stretch has run with the main job's 40 million trips, or on real machines. A region of a million trips would need about 2.3 GB by the estimate, which is over the aim of 2 GiB.
+- Searches were the largest part of a stretch, and the fans' sweeps alone took more than the sequential engine's own loop. A sweep serves 64 origins, and a region has few trips from most of them.
+- One stretch has one core. So a single comparison leaves most of a cluster idle, and so do a ranking's last stretches before each step. Its larger regions are also drawn one after another.

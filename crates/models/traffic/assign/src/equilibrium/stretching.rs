@@ -12,7 +12,7 @@ use crate::stretch::{Account, Errand, StretchAccount};
 /// What a stretch's worker needs, for the network and for each of the region's trips. `journal/stretches.md` has the measurements.
 const LEAST_BYTES: u64 = 64 << 20;
 const BYTES_FOR_A_TRIP: u64 = 1000;
-const BYTES_FOR_A_TRIP_BEYOND: u64 = 20;
+const BYTES_FOR_A_TRIP_BEYOND: u64 = 30;
 
 /// A runner whose runs' tables can be had.
 pub trait Reader: Runner {
