@@ -1097,3 +1097,10 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 | `clones_should_keep_a_rush_that_begins_just_after_the_first_trips`, which was expected to fail | No. The mean of its five seeds is still low | **Looser** in the import: three seeds of five must keep the rush. `drawn/clones.rs` demands that the verdict on that rush holds the truth or is withheld |
 | The reproducer `small-sample-understates-a-blocking-queue` | No. The simulated vehicles' own total is still low | The same roads, in `drawn/samples.rs` and the pages' tests. A range must stand in the figure's place, and hold the truth |
 | `test_a_sample_is_scaled_up_and_streets_are_named` read one figure of delay | That figure is now a range | As strict, of the range's middle |
+
+## Lost inputs, yet to be read by someone else
+
+| test | what it demanded | now |
+|---|---|---|
+| `a_study_whose_agents_have_lost_an_input_stops_until_it_is_told_to_recompute` | A stop, and the right digest after `--recompute` | The right digest from a plain `resume`, after the same loss |
+| `test_work_whose_inputs_are_lost_stops_or_is_right_and_can_be_computed_again` | The right answer, with `--recompute` if need be | The right answer, with no further command |
