@@ -41,6 +41,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [busiest-machine](busiest-machine.md) | What holds a dealt night back, and do coarse cells pay? |
 | [trading-cores](trading-cores.md) | Why do 32 workers on 32 cores wait for a fifth of the time? |
 | [foresight](foresight.md) | What does a study's last loading foretell of the next? |
+| [hops](hops.md) | What does a hop between machines cost, and how much of that is ours? |
 | [night-time](night-time.md) | Which of a dozen ways to shorten the night gained anything? |
 | [worker-life](worker-life.md) | How can a worker's process serve again, with nothing of its past? |
 | [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |
@@ -146,6 +147,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [hierarchy](hierarchy.md) | What replaces the fans' sweeps, and where should a large study start? |
 | [trees](trees.md) | How do the trips between zones find their routes, with tolls or without? |
 | [sparing-choice](sparing-choice.md) | Why did the city lock up, and what keeps it moving? |
+| [cheap-loadings](cheap-loadings.md) | Why did a study's loading cost 3.6 plain runs, and start so late? |
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
 | [lost-inputs](lost-inputs.md) | What does a study do when an input is lost? |
 | [stretches](stretches.md) | How does a region iterate without laying out the whole network three times an iteration? |
