@@ -25,7 +25,7 @@ const BEGINNING_LIMIT: Duration = Duration::from_secs(5);
 /// How long after Ctrl-C the cluster has to stop the run and hand over what is saved.
 const STOPPING_LIMIT: Duration = Duration::from_millis(8500);
 /// For each last question.
-const QUESTION_LIMIT: Duration = Duration::from_secs(5);
+pub(super) const QUESTION_LIMIT: Duration = Duration::from_secs(5);
 const UNCONFIRMED: &str = "interrupted, but the cluster could not be told, so the run may still be going on; \
                            `tidewarp cancel --cluster URL` stops it, and `tidewarp resume` attends to it again";
 /// How long the end of a run waits for the timeline's last rows, which are not worth more.
@@ -57,6 +57,7 @@ pub struct Order<'a> {
     pub folder: &'a Arc<Writer>,
     pub start: Start,
     pub tables: Tables,
+    pub cores: crate::Cores,
     pub stopwatch: &'a Stopwatch,
     pub interrupt: &'a Interrupt,
 }
@@ -208,7 +209,11 @@ impl RunFollower<'_> {
         let (mut saved_s, mut overview) = (None, None);
         let failure = {
             let mut show = pin!(async {
-                monitor.show_until_the_end(self.order.tables == Tables::LeftWithAgents).await;
+                match self.order.cores {
+                    // It has no progress to show, and there may be hundreds.
+                    crate::Cores::One { .. } => drop(watch.end().await),
+                    _ => monitor.show_until_the_end(self.order.tables == Tables::LeftWithAgents).await,
+                }
                 saved_s = Some(self.order.stopwatch.seconds());
                 let last_look = async { tokio::join!(monitor.extend_timeline(), self.run.overview()).1.ok() };
                 overview = timeout(TIMELINE_LIMIT, last_look).await.ok().flatten();
