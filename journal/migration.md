@@ -75,6 +75,8 @@ A tenth of the tiles is 8 for each machine of two cores: 6 ms of both, and 0.55 
 Events do not name their senders, and to record that would tax every event for the few that move. But the history keeps the sum of the fingerprints that each event sent, for the audit.
 Where it sent just one, that sum is its fingerprint, and a small table finds the pair. Pending events are named in the same way. A replay that went otherwise would fail the next audit.
 
+Replay runs handlers while a tile is decoded, and the fuzzer soon made one panic. So a moving tile carries a checksum, which is checked first.
+
 Replay is wrong for dear events, such as a study's searches, and for bursts, whose messages the new owner has no room for. Those tiles' history is still copied, from GVT on.
 
 ### Holding, at once, or in waves

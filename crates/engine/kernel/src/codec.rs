@@ -1,6 +1,7 @@
 //! Plain values to bytes and back, for tiles that are saved or moved. Both ends run the same program.
 
 use bytemuck::Pod;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compression::{Compressor, decompress_into};
 
@@ -42,6 +43,11 @@ impl Writer {
         self.slice(values);
     }
 
+    /// Ends with a checksum of all that was written.
+    pub fn seal(&mut self) {
+        self.value(&xxh3_64(&self.plain));
+    }
+
     /// Compresses what was written, and leaves the writer empty for reuse.
     pub fn finish(&mut self) -> Vec<u8> {
         let bytes = self.compressor.compress(&self.plain);
@@ -54,12 +60,20 @@ impl Writer {
 }
 
 pub struct Reader<'a> {
+    all: &'a [u8],
     rest: &'a [u8],
 }
 
 impl<'a> Reader<'a> {
     pub fn open(compressed: &[u8], buffer: &'a mut Vec<u32>) -> Result<Self, Garbled> {
-        Ok(Self { rest: decompress_into(compressed, buffer)? })
+        let all = &*decompress_into(compressed, buffer)?;
+        Ok(Self { all, rest: all })
+    }
+
+    /// Checks what [`Writer::seal`] wrote.
+    pub fn check_seal(&self) -> Result<(), Garbled> {
+        let (sealed, &seal) = self.all.split_last_chunk().ok_or(Garbled)?;
+        (xxh3_64(sealed) == u64::from_ne_bytes(seal)).then_some(()).ok_or(Garbled)
     }
 
     #[inline]

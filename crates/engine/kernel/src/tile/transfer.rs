@@ -147,6 +147,7 @@ impl<M: Model> Tile<M> {
             writer.list(fault.reason.as_bytes());
         }
         drop(self);
+        writer.seal();
         writer.finish()
     }
 
@@ -162,6 +163,8 @@ impl<M: Model> Tile<M> {
             tile.take_pending(&reader.value()?)?;
         }
         if reader.value::<u8>()? == LIVE {
+            // Its script is about to be run, and the model's handlers trust what they are given.
+            reader.check_seal()?;
             let (_, effort): ([u8; 3], Effort) = (reader.value()?, reader.value()?);
             scratch.history.adopt(id, &mut tile.lps, effort, reader)?;
             tile.replay(effort.ns_per_event(), reader, scratch)?;
