@@ -66,7 +66,7 @@ def draw_terms(draw, region):
         return [opening - draw.randint(0, 6), *draw.sample(range(opening + 1, opening + 70), draw.randint(0, 2))]
 
     def some_costs():
-        return [
+        rows = [
             (
                 draw.randint(opening - 4, opening + years - 1),
                 draw.randint(1, 99) * 10**5,
@@ -75,6 +75,9 @@ def draw_terms(draw, region):
             )
             for _ in range(draw.randint(1, 4))
         ]
+        # A 0 that ends the maintenance needs a row of its own, after the opening.
+        ends = [(year, 0, 0, None) for year, _, upkeep, _ in rows if upkeep == 0 and year > opening]
+        return [(year, capital, upkeep or None, life) for year, capital, upkeep, life in rows] + ends
 
     periods = draw.sample(["AM", "PM", "weekend"], draw.randint(1, 2))
     slots = [(year, period, draw.randint(50, 365)) for year in some_years() for period in periods]
@@ -236,6 +239,15 @@ MISTAKES = [
     ("costs.csv", "maintenance", "maintenence", "no column maintenance"),
     ("costs.csv", "2029", "29", "such as 2030"),
     ("costs.csv", "6000000", "6m", "capital is `6m`"),
+    ("costs.csv", r"(000000,,)50$|(40000,)$", lambda it: it[1] or f"{it[2]}50", "life_years but no capital"),
+    ("costs.csv", r"\Z", f"{BRIDGE},2045,1000,0,\n", "costs.csv:5: cannot tell whether this 0"),
+    ("costs.csv", r"(?s)2028,.*", f"2028,300,40,50\n{BRIDGE},2029,,0,\n", "costs.csv:3: cannot tell whether this 0"),
+    ("costs.csv", "maintenance", "maintenance ($000)", "cannot be read in"),
+    ("costs.csv", "maintenance", "maintenance (per month)", "cannot be read in"),
+    ("costs.csv", r"\Z", "Total,,19000000,40000,\n", "its rows add up to 9000000"),
+    ("values.csv", "1.25", "0", "occupancy is `0`"),
+    ("crashes.csv", r"\Z", "all,Total,2.01,99000\n", "`total` may add up the others"),
+    ("crashes.csv", r"\Z", "all,All crashes,2.01,99000\n", "`all crashes` may add up the others"),
     ("crashes.csv", "^all", "arterial", "no row is for `local`"),
 ]
 
@@ -254,6 +266,18 @@ def test_periods_that_may_be_counted_twice_and_costs_in_millions_get_warnings(of
     replace_in("costs.csv", "000000", "")
     warnings = "\n".join(tidewarp.appraise("appraisal.toml", out="out").summary["warnings"])
     assert "`AM` and `PM` of 2030 start at the same time" in warnings and "not thousands or millions" in warnings
+
+
+def test_a_table_is_found_in_any_case_of_letters(office):
+    Path("crashes.csv").rename("Crashes.CSV")
+    assert tidewarp.appraise("appraisal.toml", out="out").projects().pv_crashes.notna().all()
+
+
+def test_a_gain_that_costs_nothing_comes_before_any_ratio(office):
+    replace_in("appraisal.toml", "usdot", "tag")
+    write_csv("costs.csv", "project,year,capital,maintenance,life_years", [(BRIDGE, 2029, 1e5, 0, ""), ("007", 2029, 1, -1e7, "")])
+    table = tidewarp.appraise("appraisal.toml", out="out").projects()
+    assert list(table.project[:2]) == ["007", BRIDGE] and list(table.bcr[:2].isna()) == [True, False]
 
 
 def test_a_folder_with_files_is_left_alone(office):

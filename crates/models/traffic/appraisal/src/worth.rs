@@ -125,9 +125,12 @@ impl<'a> Project<'a> {
         self.npv.is_some() && (-above..=below).contains(&gain)
     }
 
-    /// By ratio, and then by net present value. Those with neither come last.
+    /// By ratio, and then by net present value. A gain that costs nothing is better than any ratio.
     pub fn best_first(&self, other: &Self) -> Ordering {
-        let key = |it: &Self| [it.bcr, it.npv].map(|figure| figure.map_or(f64::MIN, |it| it.mean));
+        let key = |it: &Self| {
+            let npv = it.npv.map_or(f64::MIN, |npv| npv.mean);
+            [it.bcr.map_or(if npv > 0.0 { f64::MAX } else { f64::MIN }, |bcr| bcr.mean), npv]
+        };
         key(other).partial_cmp(&key(self)).unwrap_or(Ordering::Equal)
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
+use tidewarp_import::reading::Name;
 use tidewarp_import::{InputError, Located, Place, Table};
 
 use super::{ALL, amount_in, by_distance, each_row, listing, name_in};
@@ -38,6 +39,13 @@ impl Crashes {
                 None => Ok(()),
             }
         })?;
+        for (name, own) in types.iter().filter(|(_, own)| own.len() > 1) {
+            if let Some(total) = own.keys().find(|severity| may_be_a_total(severity)) {
+                let problem = format!("on `{name}`, the severity `{total}` may add up the others");
+                return Err(Place::whole(file)
+                    .error(problem, "delete its row, or rename it if it is a kind of its own"));
+            }
+        }
         let severities = BTreeSet::from_iter(types.values().flat_map(BTreeMap::keys));
         for (name, own) in types.iter().filter(|(_, own)| own.len() < severities.len()) {
             let lacking = listing(severities.iter().filter(|&&it| !own.contains_key(it)));
@@ -99,6 +107,13 @@ impl Crashes {
             ));
         }
     }
+}
+
+fn may_be_a_total(severity: &str) -> bool {
+    let is_whole = |word| [ALL, "any", "sum", "overall", "combined", "average", "mean"].contains(&word);
+    Name::new(severity).is_a_total()
+        || severity.trim_end_matches([':', '.']).split([' ', '_']).next().is_some_and(is_whole)
+            && !severity.contains("other")
 }
 
 /// It may be the network's own table of links, so other columns are passed over.

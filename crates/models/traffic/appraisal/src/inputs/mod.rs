@@ -47,7 +47,7 @@ impl Inputs {
         Ok(Self {
             runs: runs::read(&files.runs, settings.opening_year, warnings)?,
             values: Values::read(&files.values, settings.opening_year, warnings)?,
-            costs: Costs::read(&files.costs, warnings)?,
+            costs: Costs::read(&files.costs, settings.opening_year, warnings)?,
             crashes: crashes.transpose()?,
             rates: files.rates.as_ref().map(|it| priced_rates(it, &settings, warnings)).transpose()?,
             settings,
@@ -77,7 +77,7 @@ pub fn listing(names: impl IntoIterator<Item = impl std::fmt::Display>) -> Strin
     Vec::from_iter(names.into_iter().map(|name| format!("`{name}`"))).join(", ")
 }
 
-/// Calls `read` at each row. There must be one, and whatever is not read is listed.
+/// Calls `read` at each row. There must be one, and the columns that are not read are listed.
 fn each_row(
     table: &mut Table,
     warnings: &mut Warnings,
@@ -88,6 +88,7 @@ fn each_row(
         has_rows = true;
         read(row)
     })?;
+    table.refuse_unheeded_words()?;
     table.remainder().into_iter().for_each(|unused| warnings.add(format!("Not used: {unused}.")));
     has_rows
         .then_some(())

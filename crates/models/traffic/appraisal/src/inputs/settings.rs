@@ -132,7 +132,8 @@ impl Settings {
         }
 
         let beside = |stated: &Option<PathBuf>, usual: &str| {
-            file.parent().unwrap_or(file).join(stated.as_deref().unwrap_or(usual.as_ref()))
+            let path = file.parent().unwrap_or(file).join(stated.as_deref().unwrap_or(usual.as_ref()));
+            if stated.is_some() { path } else { in_any_case(path) }
         };
         let if_there = |stated: &Option<PathBuf>, usual: &str| {
             Some(beside(stated, usual)).filter(|path| stated.is_some() || path.symlink_metadata().is_ok())
@@ -203,4 +204,13 @@ fn by_year(table: &toml::Table, figure: fn(&Value) -> Result<f64>) -> Result<BTr
         Ok((year, figure(value).with_context(|| key.clone())?))
     };
     table.iter().map(entry).collect()
+}
+
+/// Where letters' case matters, `Crashes.csv` would be taken for no table.
+fn in_any_case(path: PathBuf) -> PathBuf {
+    let name = path.file_name().unwrap_or_default();
+    let entries = fs::read_dir(path.with_file_name(".")).into_iter().flatten().flatten();
+    let alike = entries.map(|entry| entry.file_name()).filter(|own| own.eq_ignore_ascii_case(name));
+    let found = alike.min_by_key(|own| (own != name, own.clone()));
+    found.map_or(path.clone(), |own| path.with_file_name(own))
 }

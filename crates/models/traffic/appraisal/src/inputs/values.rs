@@ -34,6 +34,11 @@ impl Values {
         each_row(&mut table, warnings, |row| {
             let (own, year) =
                 (classes.entry(name_in(row, class)?.to_lowercase()).or_default(), year_in(row, year)?);
+            if amount_in(row, occupancy)? == 0.0 {
+                return Err(
+                    row.wrong(occupancy, "write the persons in a vehicle, with its driver, such as 1.25")
+                );
+            }
             let columns = [
                 (&mut own.person_hour, person_hour),
                 (&mut own.occupancy, occupancy),

@@ -67,8 +67,17 @@ impl Table {
     /// A unit that is known, and that the reader of its figures did not heed, would make them wrong.
     pub(super) fn account_for_the_rest(&self) -> Result<()> {
         self.remainder().into_iter().for_each(|line| self.remainders.add(line));
+        self.refuse_unheeded(Term::is_known)
+    }
+
+    /// For sums of money, which any word such as `$000` or `per month` may multiply.
+    pub fn refuse_unheeded_words(&self) -> Result<()> {
+        self.refuse_unheeded(|_| true)
+    }
+
+    fn refuse_unheeded(&self, matters: fn(Term) -> bool) -> Result<()> {
         let mut errors = Errors::default();
-        for (label, unit, _) in self.unheeded().filter(|(.., terms)| terms.iter().any(|it| it.is_known())) {
+        for (label, unit, _) in self.unheeded().filter(|(.., terms)| terms.iter().copied().any(matters)) {
             let problem = format!("the column `{label}` cannot be read in `{unit}`");
             errors.push(self.heading_place().error(problem, "convert its figures, and take that unit out"));
         }
