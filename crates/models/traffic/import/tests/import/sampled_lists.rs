@@ -36,6 +36,16 @@ fn persons_share_their_cars_under_any_heading() {
 }
 
 #[test]
+fn a_row_of_a_joint_trip_may_be_the_whole_party() {
+    let rows = "A,D,7,SHARED2FREE,1\n".repeat(20) + &"A,D,7,SHARED2FREE,2\nA,D,7,SHARED3FREE,4\n".repeat(6);
+    let files = || town().with("demand.csv", format!("o,d,depart,trip_mode,number_of_participants\n{rows}"));
+    assert_eq!(drafted(files(), "is a whole party"), 10 + 12);
+    let of_persons = "[[table]]\nfile = 'demand.csv'\ncolumns = { number_of_participants = 'ignored' }\n";
+    assert_eq!(files().with("demand.toml", of_persons).import(&[]).summary.trips, 10 + 3 + 2);
+    assert_eq!(list("trip_mode,num_participants", ACTIVITY_SIM, ",1").import(&[]).summary.trips, 20);
+}
+
+#[test]
 fn each_row_is_divided_by_its_sample_rate() {
     for heading in ["sample_rate", "sampleRate", "Sampling rate"] {
         let files = list(&format!("trip_mode,{heading}"), ACTIVITY_SIM, ",0.25");
@@ -66,6 +76,8 @@ fn a_column_that_may_expand_the_rows_is_asked_about() {
         ("weight,sample_rate", ",4,0.25", "already make up for", 80),
         ("trips,sample_rate", ",4,0.25", "already make up for", 80),
         ("hh_weight", ",4", "stands for", 80),
+        ("hhexpfac", ",4", "stands for", 80),
+        ("WTTRDFIN", ",4", "stands for", 80),
         ("ExpFac", ",2.5", "stands for", 50),
         ("sample", ",0.5", "stands for", 40),
     ] {

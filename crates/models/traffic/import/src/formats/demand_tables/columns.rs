@@ -68,6 +68,7 @@ pub fn read(
     if survey.lists_trips && survey.has_single_trips() {
         others.doubt_weights(&mut reading, &table);
     }
+    others.doubt_parties(&mut reading, &table);
     others.doubt(&mut reading, &table, &says, has_twins, &file.modes);
     reading.settle(|statement| file.draft(files, &statement))?;
     if !survey.lists_trips && survey.volumes.iter().all(|volume| volume.is_tentative) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::columns::Says;
 use crate::formats::modes::Modes;
 use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day};
-use crate::reading::{Entry, Meaning, Name, Reading, Role, lists, words_of};
+use crate::reading::{Entry, Meaning, Name, Reading, Role, Vehicles, lists, names, words_of};
 
 /// So many different values are enough to tell what a column holds.
 const MOST_VALUES: usize = 40;
@@ -37,7 +37,7 @@ impl OtherColumns {
             let figures =
                 Vec::from_iter(values.keys().filter_map(|it| it.replace(',', ".").parse::<f64>().ok()));
             let words = words_of(table.label(*at));
-            if words.iter().any(|word| lists("may weigh", word)) && figures.iter().any(|&it| it != 1.0) {
+            if words.iter().any(|word| may_weigh(word)) && figures.iter().any(|&it| it != 1.0) {
                 let entry = &mut reading.columns[*at];
                 let is_a_rate =
                     words.iter().any(|word| word.starts_with("sampl")) && figures.iter().all(|&it| it <= 1.0);
@@ -50,6 +50,31 @@ impl OtherColumns {
                 return;
             }
         }
+    }
+
+    /// Where persons share cars, a row of a joint trip may be one of them, or the whole party.
+    pub fn doubt_parties(&mut self, reading: &mut Reading, table: &Table) {
+        let mut roles =
+            reading.labels.iter().flat_map(|(_, labels)| labels).filter_map(|it| it.role.vehicles());
+        let is_many = |value: &str| value.parse::<f64>().is_ok_and(|persons| persons > 1.0);
+        let has_parties = |(at, values): &(usize, BTreeMap<String, f64>)| {
+            lists("party", table.heading(Some(*at))) && values.keys().any(|value| is_many(value))
+        };
+        let shares_cars = roles.any(|it| it.persons_per_vehicle > Some(1.0));
+        let Some(place) = self.0.iter().position(has_parties).filter(|_| shares_cars) else { return };
+        let (at, values) = self.0.remove(place);
+        let label = |(value, &trips): (&String, &f64)| {
+            let role = Vehicles { persons_per_vehicle: is_many(value).then_some(1.0), ..Vehicles::default() };
+            Entry { total: Some(trips), ..Entry::new(value, Role::Vehicles(role), table.heading_place()) }
+        };
+        let entry = &mut reading.columns[at];
+        entry.doubt = Some(format!(
+            "cannot tell whether a row whose `{}` is over 1 is a whole party with its car, or one of its persons. For \
+             persons, state the column as \"ignored\", with no labels",
+            entry.name
+        ));
+        (entry.role, entry.total) = (Role::Ignored, None);
+        reading.labels.push((entry.name.clone(), values.iter().map(label).collect()));
     }
 
     /// `has_twins` says whether some rows are told apart by nothing that was read.
@@ -116,4 +141,9 @@ impl OtherColumns {
             (entry.role, entry.total) = (role, None);
         }
     }
+}
+
+fn may_weigh(word: &str) -> bool {
+    lists("may weigh", word)
+        || names("may weigh in part").iter().any(|part| word.starts_with(part) || word.ends_with(part))
 }
