@@ -39,6 +39,8 @@ def draw_counts(exits, seed):
         rows.append((link_id, tail, head, clock(start), clock(end), count, screenline, draws.choice(GROUPS), draws.random() < 0.2, modelled, (end - start) / HOUR))
     headings = "link_id from_node_id to_node_id from to count screenline group held_out modelled hours"
     counts = pd.DataFrame(rows, columns=headings.split())
+    # All the links of a screenline are counted at one time.
+    counts["screenline"] += counts["from"].where(counts.screenline != "", "")
     ours, theirs = counts.modelled / counts.hours, counts["count"] / counts.hours
     counts["flow"] = theirs
     counts["geh"] = [math.sqrt(2 * (m - c) ** 2 / (m + c)) if m + c else 0 for m, c in zip(ours, theirs, strict=True)]
@@ -76,7 +78,7 @@ def test_counts_their_sums_and_the_criteria(study, exits, seed):
     for by, parts in expected.items():
         rows = summary[summary.by == by][["n", "counted", "modelled", "ratio", "rmse_percent", "share_passing"]]
         assert rows.to_numpy().tolist() == [figures(part) for part in parts], by
-    assert {"'=1+1", "'-ring"} <= set(summary.name)
+    assert "'=1+1" in set(summary.name) and summary.name.str.startswith("'-ring").any()
 
     def error(part):
         return part.modelled.sum() / part["count"].sum() - 1

@@ -33,7 +33,8 @@ fn spoiled(factor: impl Fn(u64, u64) -> f64) -> Rig {
         rig.write("counts.csv", &format!("from_node_id,to_node_id,count\n{}", String::from_iter(rows)));
     };
     counts(&vec![1.0; links.len()]);
-    rig.ok("assign town/scenario.toml --counts counts.csv --sequential --out true");
+    rig.write("whole.toml", "[[table]]\nfile = 'counts.csv'\nperiod = 'run'\n");
+    rig.ok("assign town/scenario.toml --counts whole.toml --sequential --out true");
     counts(&rig.modelled("true"));
     let spoil = |row: &Vec<String>| {
         let [from, to, trips] = [0, 1, 2].map(|cell| row[cell].parse::<u64>().unwrap());
@@ -82,7 +83,7 @@ fn the_scenario_has_the_reported_demand_and_fit() {
     assert!(demand.iter().all(|row| (0.9..=1.1).contains(&row[4].parse::<f64>().unwrap())));
     let trips: f64 = demand.iter().map(|row| row[3].parse::<f64>().unwrap()).sum();
 
-    rig.ok("assign fitted/scenario.toml --counts counts.csv --sequential --out again");
+    rig.ok("assign fitted/scenario.toml --counts whole.toml --sequential --out again");
     assert!((figure(&rig.json("again/study.json"), "/trips") - trips).abs() < 10.0);
     let after =
         Vec::from_iter(rig.rows("fitted/validation.csv").iter().map(|row| row[8].parse::<f64>().unwrap()));

@@ -11,7 +11,7 @@ use tidewarp_report::Roads;
 
 use super::columns::{Columns, KEYS};
 use super::source::{CountsFile, Times};
-use super::{DAY, HOUR_MS, lane_sums, lanes, other_columns};
+use super::{DAY, HOUR_MS, hours_of, lane_sums, lanes, other_columns};
 
 #[derive(Clone)]
 pub struct Row {
@@ -118,6 +118,8 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
 
     // Each with the names that its figures have in the file.
     let (mut rows, mut bounds) = (Vec::new(), HashSet::new());
+    // A screenline is spelt as it first was.
+    let mut screenlines = HashMap::new();
     let read = table.each_row(|row| {
         let own = Vec::from_iter(
             places.iter().filter_map(|(at, places)| Some((*at, *places.get(row.id(Some(*at))?)?))),
@@ -172,7 +174,8 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
                 period,
                 vehicles: vehicles.map(|vehicles| vehicles * times.unwrap_or(1.0) / persons),
                 class,
-                screenline: id(columns.screenline),
+                screenline: id(columns.screenline)
+                    .map(|name| screenlines.entry(name.to_lowercase()).or_insert(name).clone()),
                 group: id(columns.group),
                 weight: row.amount_in(columns.weight)?.unwrap_or(1.0),
                 is_held_out: row.flag_in(columns.held_out)?,
@@ -195,9 +198,14 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
     }
     other_columns::doubt(&table, &columns.others, &rows, &mut reading, &mut times);
     let is_undoubted = reading.columns.iter().all(|entry| entry.doubt.is_none());
-    match rate
-        .filter(|_| is_undoubted && rows.iter().any(|row| row.period.is_none() && row.vehicles.is_some()))
-    {
+    let counted = || rows.iter().filter(|row| row.vehicles.is_some());
+    let timeless = counted().find(|row| row.period.is_none()).filter(|_| is_undoubted);
+    let is_unstated = timeless.is_some() && !file.times.are_whole_run();
+    if let Some(row) = timeless.filter(|_| is_unstated && counted().any(|row| row.period.is_some())) {
+        let fix = r#"fill in its times, or state those of such rows as `period` in counts.toml, where "run" is the whole run"#;
+        errors.push(row.place.clone().error("this count has no times, though others have", fix));
+    }
+    match rate.filter(|_| timeless.is_some()) {
         Some(hours) if hours < 24.0 || !model.lasts_a_day => {
             let Range { start, end } = (model.departures)();
             if hours == 1.0 && (end - start) as f64 <= HOUR_MS {
@@ -210,6 +218,14 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
                 (reading.columns[columns.counts[0]].doubt, times.period) =
                     (Some(doubt), Some(period).filter(|_| hours < 24.0));
             }
+        }
+        _ if is_unstated && !model.has_classes && hours_of(&(model.departures)()) > 1.0 => {
+            let Range { start, end } = (model.departures)();
+            let period = [start, end].map(tidewarp_model::format_clock).join("-");
+            let doubt = format!(
+                "nothing says which hours the counts are for. The trips leave in {period}, and the period \"run\" is all of them"
+            );
+            (reading.columns[columns.counts[0]].doubt, times.period) = (Some(doubt), Some(period));
         }
         _ => {}
     }
@@ -357,7 +373,9 @@ fn period(
                 Ok(Some(start..if end < start || end == 0 { end + DAY } else { end }))
             }
             (Some(start), None, Some(minutes)) => Ok(Some(start..start + Time::from(minutes) * 60_000)),
-            (None, None, _) => times.period.as_deref().map(span).transpose(),
+            (None, None, _) => {
+                times.period.as_deref().filter(|_| !times.are_whole_run()).map(span).transpose()
+            }
             _ => Err(row.error(
                 "only one of from and to is given",
                 "give both, or state their `minutes` in counts.toml",

@@ -34,6 +34,8 @@ use crate::names::roads_of;
 
 const HOUR_MS: f64 = 3_600_000.0;
 const DAY: Time = 86_400_000;
+/// So many hours are taken for a whole day.
+const DAY_HOURS: f64 = 16.0;
 
 #[derive(Serialize, Deserialize)]
 pub struct Counts {
@@ -43,6 +45,9 @@ pub struct Counts {
     /// How the file was read, and what it holds that the counts do without.
     #[serde(skip)]
     notes: Vec<String>,
+    /// The links that each screenline crosses, whether or not they have counts.
+    #[serde(skip)]
+    pub(crate) screenlines: BTreeMap<String, BTreeSet<u32>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,6 +60,9 @@ pub struct Count {
     pub links: Vec<u32>,
     /// `None` for the whole run.
     pub period: Option<Range<Time>>,
+    /// Those in which the trips leave, if it is for the whole run, and is to be judged.
+    #[serde(skip)]
+    run_hours: Option<f64>,
     /// The run is of a whole day that begins after the period does, so the same hours of the next day count too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     wraps: bool,
@@ -87,9 +95,9 @@ impl Count {
         self.period.is_none() || self.periods().any(|period| period.contains(&time))
     }
 
-    /// One for the whole run is taken as one hour's.
+    /// A calibration takes one for the whole run as one hour's.
     pub fn hours(&self) -> f64 {
-        self.period.as_ref().map_or(1.0, |period| (period.end - period.start) as f64 / HOUR_MS)
+        self.period.as_ref().map(hours_of).or(self.run_hours).unwrap_or(1.0)
     }
 
     /// It is taken on vehicles an hour.
@@ -144,7 +152,7 @@ impl Counts {
         has_classes: bool,
     ) -> Result<(Self, bool)> {
         let mut errors = Errors::default();
-        let lasts_a_day = (roads.span.end - roads.span.start) as f64 >= 16.0 * HOUR_MS;
+        let lasts_a_day = hours_of(&roads.span) >= DAY_HOURS;
         let departures = LazyCell::new(|| departures(scenario, roads));
         let knows_class = |name: &str| classes_named(name, &BTreeSet::new(), roads) != Classes::NONE;
         let model =
@@ -200,6 +208,7 @@ impl Counts {
                 screenline,
                 group,
                 links,
+                run_hours: (period.is_none() && !has_classes).then(|| hours_of(&departures).max(1.0)),
                 period,
                 wraps,
                 class,
@@ -210,6 +219,12 @@ impl Counts {
                 is_a_sum: false,
             })
         };
+        let mut screenlines = BTreeMap::<_, BTreeSet<_>>::new();
+        for (row, site) in placed.clone() {
+            if let (Some(name), Some((_, links))) = (&row.screenline, site) {
+                screenlines.entry(name.clone()).or_default().extend(links.iter().map(|link| link.id));
+            }
+        }
         let all =
             Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
         errors.finish()?;
@@ -220,7 +235,7 @@ impl Counts {
             source.path.display()
         );
         Ok((
-            Self { all, expansion: roads.expansion(), notes },
+            Self { all, expansion: roads.expansion(), notes, screenlines },
             rows.iter().any(|row| row.is_held_out.is_some()),
         ))
     }
@@ -250,6 +265,10 @@ impl Counts {
     }
 }
 
+fn hours_of(period: &Range<Time>) -> f64 {
+    (period.end - period.start) as f64 / HOUR_MS
+}
+
 pub fn check_for_link_stats(file: &Path, scenario: &Scenario) -> Result<()> {
     let tables = scenario.root()?.get("output").get("tables").or("[link_stats]").list()?;
     ensure!(
@@ -273,18 +292,28 @@ pub fn departures(scenario: &Scenario, roads: &Roads) -> Range<Time> {
 fn leave_out_other_hours(rows: &mut Vec<Row>, roads: &Roads, model: &Model) -> Option<String> {
     rows.iter().find(|row| row.period.is_some())?;
     let (Range { start, end }, mut outside) = (model.hours(roads), 0);
+    // The trips may end within a count's last hour, and a day's may end in the evening.
+    let hour = HOUR_MS as Time;
+    let juts_out = |it: &Range<Time>| {
+        hours_of(&(start..end.max(start))) < DAY_HOURS
+            && (it.start < start - start % hour || it.end > end.next_multiple_of(hour))
+    };
     rows.retain_mut(|row| {
         let is_apart = |it: &Range<Time>| !it.is_empty() && (it.end <= start || it.start >= end);
+        let wraps = check_period(row, roads, model).ok();
         let is_beyond = row.vehicles.is_some()
-            && row.period.as_ref().is_some_and(is_apart)
-            && !check_period(row, roads, model).unwrap_or(false);
+            && row.period.as_ref().is_some_and(|period| {
+                is_apart(period) && wraps != Some(true) || wraps == Some(false) && juts_out(period)
+            });
         if is_beyond {
             (row.vehicles, outside) = (None, outside + 1);
         }
         !is_beyond || (row.screenline.is_some() && row.has_site())
     });
     let [start, end] = [start, end].map(format_clock);
-    (outside > 0).then(|| format!("not used: counts outside the modelled hours, {start}-{end}: {outside}"))
+    (outside > 0).then(|| {
+        format!("not used: counts wholly or partly outside the modelled hours, {start}-{end}: {outside}")
+    })
 }
 
 /// All classes of that kind which are not `counted` apart on the same links, or else the class of that name.

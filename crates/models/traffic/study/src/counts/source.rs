@@ -44,12 +44,21 @@ pub struct CountsFile {
 
 #[derive(Clone, Default)]
 pub struct Times {
-    /// That of the rows which give none.
+    /// That of the rows which give none, or [`Self::WHOLE_RUN`].
     pub period: Option<String>,
     /// How long the counts last, if the rows give only their starts.
     pub minutes: Option<u16>,
     /// The figures are rates, each for so long.
     pub per_minutes: Option<u16>,
+}
+
+impl Times {
+    const WHOLE_RUN: &str = "run";
+
+    /// Whether counts with no times are stated to be of all the trips, whenever those pass.
+    pub fn are_whole_run(&self) -> bool {
+        self.period.as_deref() == Some(Self::WHOLE_RUN)
+    }
 }
 
 impl CountsFile {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use tidewarp::Time;
 use tidewarp_report::Roads;
 
-use super::{error, share};
+use super::{error, screenlines, share};
 use crate::counts::{Count, Counts, Fit, GOOD_GEH};
 
 /// In vehicles an hour, where the criteria on single flows change.
@@ -15,6 +15,7 @@ const LOW_FLOW: f64 = 700.0;
 const HIGH_FLOW: f64 = 2700.0;
 const BANDS: [&str; 5] = ["under 250", "250 to 699", "700 to 1499", "1500 to 2700", "over 2700"];
 
+#[derive(Clone)]
 pub struct Flow {
     pub count: Count,
     pub modelled: f64,
@@ -76,7 +77,7 @@ impl Sum {
         Self {
             by,
             name: name.into(),
-            period: flows.first().filter(|_| by == "screenline").and_then(|flow| flow.count.period.clone()),
+            period: None,
             counted: flows.iter().map(|flow| flow.count.vehicles).sum(),
             modelled: flows.iter().map(|flow| flow.modelled).sum(),
             fit: Fit::of_pairs(&Vec::from_iter(flows.iter().map(|flow| (&flow.count, flow.modelled)))),
@@ -93,6 +94,7 @@ impl Sum {
 pub struct Flows {
     pub all: Vec<Flow>,
     pub sums: Vec<Sum>,
+    pub warnings: Vec<String>,
 }
 
 impl Flows {
@@ -105,8 +107,9 @@ impl Flows {
             let street = link.map_or("", |&link| roads.street(link)).into();
             Flow { count: count.clone(), modelled, street, group: group.cloned().unwrap_or_default() }
         };
-        let flows = Self { all: counts.all.iter().zip(modelled).map(flow).collect(), sums: Vec::new() };
-        Ok(Self { sums: flows.add_up(), ..flows })
+        let flows = Self { all: counts.all.iter().zip(modelled).map(flow).collect(), ..Self::default() };
+        let (lines, warnings) = screenlines::add_up(&flows.all, &counts.screenlines, roads);
+        Ok(Self { sums: flows.add_up().into_iter().chain(lines).collect(), warnings, ..flows })
     }
 
     /// The counts of single roads that the model is judged by, and those that are judged apart for being held out.
@@ -126,28 +129,12 @@ impl Flows {
         }
         let bands = grouped(main.iter().copied(), Flow::band);
         sums.extend(bands.map(|flows| Sum::of("volume", BANDS[flows[0].band()], &flows)));
-
-        // A count across a whole screenline stands alone, since its links may have been counted too.
-        let crossing = self.all.iter().filter(|flow| flow.count.screenline.is_some());
-        let lines = grouped(crossing, |Flow { count, .. }| {
-            (
-                count.screenline.clone(),
-                count.period.clone().map(|it| [it.start, it.end]),
-                count.link_id.is_empty(),
-            )
-        });
-        let lines = lines.flat_map(|flows| match flows[0].count.link_id.is_empty() {
-            true => flows.into_iter().map(|flow| vec![flow]).collect(),
-            false => vec![flows],
-        });
-        let name = |flows: &[&Flow]| flows[0].count.screenline.clone().unwrap_or_default();
-        sums.extend(lines.map(|flows| Sum::of("screenline", &name(&flows), &flows)));
         sums
     }
 }
 
 /// In the order of their keys.
-fn grouped<'a, Key: Ord>(
+pub fn grouped<'a, Key: Ord>(
     flows: impl Iterator<Item = &'a Flow>,
     key: impl Fn(&Flow) -> Key,
 ) -> impl Iterator<Item = Vec<&'a Flow>> {

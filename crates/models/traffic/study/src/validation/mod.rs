@@ -6,6 +6,7 @@ mod journeys;
 mod link_times;
 mod outputs;
 mod page;
+mod screenlines;
 
 use anyhow::Result;
 use criteria::Criterion;
@@ -109,7 +110,8 @@ impl Validation {
         };
         let journeys = Vec::from_iter(journeys.iter().map(|journey| journey.drive(&times)));
         let of_files = observed.notes().filter_map(|note| note.strip_prefix("warning: ")).map(String::from);
-        let warnings = of_files.chain(journeys::unused_links(&journeys)).collect();
+        let warnings =
+            of_files.chain(flows.warnings.clone()).chain(journeys::unused_links(&journeys)).collect();
         let criteria = criteria::judge(&flows, &journeys, study.gap);
         Ok(Self { roads, flows, journeys, criteria, warnings })
     }

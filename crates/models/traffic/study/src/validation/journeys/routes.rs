@@ -11,6 +11,9 @@ use crate::counts::links_at;
 
 /// No driver is this many times as fast as free flow.
 const IMPOSSIBLY_FAST: f64 = 3.0;
+/// Nor so many times as slow, for over a quarter of an hour. Seconds that are taken for minutes make it sixty.
+const IMPOSSIBLY_SLOW: f64 = 30.0;
+const LONGEST_STOP_S: f64 = 900.0;
 
 type Steps = Vec<(Link, Option<f64>)>;
 
@@ -124,12 +127,12 @@ fn times(rows: &[&Row], timing: Timing, links: &[Link]) -> Result<Vec<Option<f64
         Some(total_s)
     };
     let times = rows.iter().map(since_start).collect();
-    if IMPOSSIBLY_FAST * total_s < free_s {
+    if IMPOSSIBLY_FAST * total_s < free_s || total_s > LONGEST_STOP_S.max(IMPOSSIBLY_SLOW * free_s) {
         let problem = format!("was driven in {total_s:.0} s, but takes {free_s:.0} s when it is empty");
         return Err(wrong(
             last,
             &problem,
-            "check its links, and whether the times are minutes (observed_minutes)",
+            "check its links, and whether the times are minutes (observed_minutes) or seconds (observed_seconds)",
         ));
     }
     Ok(times)
