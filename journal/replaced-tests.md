@@ -1094,6 +1094,15 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 
 | check | was the old one wrong? | its replacement |
 |---|---|---|
-| `clones_should_keep_a_rush_that_begins_just_after_the_first_trips`, which was expected to fail | No. The mean of its five seeds is still low | **Looser** in the import: three seeds of five must keep the rush. `drawn/clones.rs` demands that the verdict on that rush holds the truth or is withheld |
-| The reproducer `small-sample-understates-a-blocking-queue` | No. The simulated vehicles' own total is still low | The same roads, in `drawn/samples.rs` and the pages' tests. A range must stand in the figure's place, and hold the truth |
+| `clones_should_keep_a_rush_that_begins_just_after_the_first_trips`, which was expected to fail | No. The mean of its five seeds is still low | **Looser** in the import: three seeds of five must keep the rush. Its first replacement in `drawn/clones.rs` passed if every verdict was withheld. Now every interval must hold the truth, withheld or not, and end under five times it. At a share of 25% there must be a verdict, which ends under twice the truth |
+| The reproducer `small-sample-understates-a-blocking-queue` | No. The simulated vehicles' own total is still low | **Looser**, since it asked for 90% of the truth in one figure. On the same roads, in `drawn/samples.rs` and the pages' tests, a range must stand in the figure's place, and hold the truth. At first its width had no bound. Now it must end under 1.5 times the truth, and the study's must be narrower than the truth |
 | `test_a_sample_is_scaled_up_and_streets_are_named` read one figure of delay | That figure is now a range | As strict, of the range's middle |
+
+## When counts had to say their hours
+
+| check | was the old one wrong? | its replacement |
+|---|---|---|
+| `counts_are_summed_by_their_roads_types…` judged counts of two hours against one hour's trips | Yes | The same figures for 07:00-08:00, and a count of two hours must be passed over |
+| The calibrations' counts for `assign` had no times | No, but such a file is now refused for a longer study | The same demands, with the period stated |
+| `test_counts_their_sums_and_the_criteria` summed whichever links of a screenline shared an hour | Yes | Each hour's links are a screenline of their own, with the same sums |
+| The appraisal's drawn costs had a maintenance of 0 in any row | No, but such a 0 may now be refused | It has a row of its own, and is drawn only after the opening |

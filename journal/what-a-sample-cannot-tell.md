@@ -50,3 +50,16 @@ At first that interval was only a warning beside the low figure. It now stands i
 ## Signals
 
 A sample's cost of a busy signal is [still low](bugs/sample-only-interval-misses-a-signals-cost.md), and its interval still holds the truth. That is this rule already, so nothing was changed.
+
+## The study of an expanded list
+
+Nine samples of 10% of 1,400 trips, whose truth is 210 hours, gave from 116 ± 0.2 to 382 ± 0.8. That margin was only the iterations'.
+
+| option | |
+|---|---|
+| The verdicts' margin for queues | Not built. It sees only the queues that the sample has, and the lowest samples have none |
+| **Each link's counts, raised by their chance, through a fluid queue** | Chosen. It needs no further run, and sees a link that is nearly full |
+
+On one bottleneck of 1,200 an hour, with 800, 1,100, 1,400 and 2,200 trips, eight fresh samples each were drawn at 10% and at 50%. The first version held the truth in 63 of the 64, but its miss was 0 to 170 for 210.
+It also missed a sample that was only 1.5 deviations low, by 88 for 93. It had taken the deviation of the sampled count for that of the real one, and had given the first vehicles the capacity of a whole bin.
+With both corrected, it held in 63 of 64 fresh samples, and the miss was 0 to 206 for 210. The range is even about the figure, though delay is convex, so its low end may be under the free-flow time. No city was tried.

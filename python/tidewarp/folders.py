@@ -392,7 +392,7 @@ class Study(Chain):
 
     @property
     def sample_range(self) -> tuple[float, float] | None:
-        """The fewest and the most vehicle-hours of all the trips, if a sample is too small to tell them to within a tenth."""
+        """The fewest and the most vehicle-hours of all the trips, if those are copies of a sample, or one too small to tell them."""
         ends = self.summary.get("sample_range")
         return (ends[0], ends[1]) if ends else None
 

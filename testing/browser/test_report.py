@@ -172,7 +172,7 @@ def test_a_sample_that_cannot_tell_its_delay_gives_a_range_in_its_place(page, tm
     ]:
         show(page, tmp_path / out)
         low, high = map(number, figure(page, label).inner_text().split(" to "))
-        assert low < hours < high, out
+        assert low < hours < high < 1.5 * hours, out
 
 
 @pytest.mark.parametrize("end", ["09:00", "45:00", "100:00", "400:00"])

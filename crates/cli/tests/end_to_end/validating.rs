@@ -79,6 +79,7 @@ fn journeys_that_may_mean_something_else_are_refused() {
         ("cumulative_seconds\nr,1,a,200\nr,2,b,200", "has one time in every row"),
         ("cumulative_seconds\nr,1,a,70\nr,2,b,60", "cumulative time that falls"),
         ("observed_seconds\nr,1,a,1.25\nr,2,b,1.1", "whether the times are minutes"),
+        ("observed_minutes\nr,1,a,70\nr,2,b,61", "was driven in 7860 s"),
         ("observed_seconds\nr,1,a,-4\nr,2,b,70", "write 0 or more"),
         ("tt\nr,1,a,60", "there is no column observed_seconds"),
         ("observed_seconds", "it has no journeys"),
@@ -96,8 +97,8 @@ fn journeys_that_may_mean_something_else_are_refused() {
 
 #[test]
 fn counts_are_summed_by_their_roads_types_and_other_hours_are_passed_over() {
-    let rig = corridor(100, &[]);
-    let counts = "link_id,period,count\na,07:00-09:00,104\nb,07:00-09:00,96\nc,07:00-09:00,200\na,05:00-06:00,7\na,08:00-08:15,7\na,22:00-23:00,7\n";
+    let rig = corridor(0, &[("demand.csv", "origin,destination,trips,period\n1,4,100,07:00-07:50\n")]);
+    let counts = "link_id,period,count\na,07:00-08:00,104\nb,07:00-08:00,96\nc,07:00-08:00,200\nc,07:00-09:00,200\na,05:00-06:00,7\na,08:00-08:15,7\na,22:00-23:00,7\n";
     let record = validated(&rig, "counts.csv", counts);
     let criterion =
         |key: &str| record["criteria"].as_array().unwrap().iter().find(|it| it["key"] == key).unwrap();
@@ -107,11 +108,48 @@ fn counts_are_summed_by_their_roads_types_and_other_hours_are_passed_over() {
     );
     assert!(criterion("fhwa_collectors")["value"] == -0.5 && criterion("fhwa_collectors")["met"] == false);
     assert!(criterion("tag_journeys")["met"].is_null());
-    assert!(record["warnings"][0].as_str().unwrap().ends_with(": 3"), "{record}");
+    assert!(record["warnings"][0].as_str().unwrap().ends_with(": 4"), "{record}");
     let table = std::fs::read_to_string(rig.path("study/validation.csv")).unwrap();
-    assert!(table.contains("\na,'=cmd(),freeway,07:00,09:00,104.0,100.0,"), "{table}");
+    assert!(table.contains("\na,'=cmd(),freeway,07:00,08:00,104.0,100.0,"), "{table}");
     rig.write("study/counts.csv", "link_id,period,count\na,22:00-23:00,7\n");
     rig.refuses("report study", "no counts in it for the modelled hours");
+}
+
+#[test]
+fn a_screenline_has_each_of_its_links_once() {
+    let rig = corridor(0, &[("demand.csv", "origin,destination,trips,period\n1,4,100,07:00-07:50\n")]);
+    for (rows, is_judged) in [
+        ("1,a,7-8,140,river\n1,b,7-8,60,River", true),
+        ("1,a,7-8,140,river\n1,b,07:00-07:30,10,river\n1,b,07:30-08:00,50,river", true),
+        ("1,a,7-8,130,river\n2,a,7-8,140,river\n3,a,7-8,150,river\n1,b,7-8,60,river", true),
+        ("1,a,7-8,140,river\n1,b,7-8,60,river\n1,b,07:00-07:30,10,river", true),
+        ("1,a,7-8,100,river\n1,b,7-8,,river", false),
+        ("1,a,7-8,100,river\n1,b,07:00-07:30,60,river", false),
+    ] {
+        let record =
+            validated(&rig, "counts.csv", &format!("date,link_id,period,count,screenline\n{rows}\n"));
+        let summary = std::fs::read_to_string(rig.path("study/summary.csv")).unwrap();
+        let lines = Vec::from_iter(summary.lines().filter(|line| line.starts_with("screenline,")));
+        assert_eq!(lines.len(), usize::from(is_judged), "{rows} {summary}");
+        assert!(
+            lines.iter().all(|line| line.contains(",200.0,200.0,") && line.ends_with("true")),
+            "{summary}"
+        );
+        assert_eq!(record["warnings"].to_string().contains("not judged: the screenline `river`"), !is_judged);
+    }
+}
+
+#[test]
+fn counts_of_a_long_study_must_say_when_they_were_made() {
+    let rig = corridor(0, &[("demand.csv", "origin,destination,trips,period\n1,4,400,07:00-09:00\n")]);
+    rig.write("study/counts.csv", "link_id,from,to,count\na,07:00,08:00,200\nb,,,200\n");
+    rig.refuses("report study", "counts.csv:3: this count has no times");
+    rig.write("study/counts.csv", "link_id,count\na,200\n");
+    rig.refuses("report study", "nothing says which hours");
+    let record = validated(&rig, "counts.toml", "[[table]]\nfile = 'counts.csv'\nperiod = 'run'\n");
+    assert_eq!(figures(&record["counts"], "modelled"), [400.0]);
+    // That of 200 an hour against 100.
+    assert!((figures(&record["counts"], "geh")[0] - 8.165).abs() < 0.01, "{record}");
 }
 
 #[test]
@@ -162,4 +200,20 @@ fn a_verdict_on_an_expanded_list_allows_for_the_chance_of_who_was_sampled() {
     let record = rig.json("out/comparison.json");
     assert!(record["effect"] == "unknown" && record["doubts"][0]["cause"] == "few_sampled", "{record}");
     assert!(record["vehicle_hours_saved"]["high"].as_f64() > Some(133.0), "{record}");
+}
+
+#[test]
+fn the_study_of_an_expanded_list_gives_a_range_that_holds_the_whole_lists_hours() {
+    // The 700 real trips drive for 35 hours, and queue for 58. A tenth of them may well have no queue, or twice that.
+    for sampled in [58, 70, 82] {
+        let list = format!("origin,destination,depart,sample_rate\n{}", "1,4,7,0.1\n".repeat(sampled));
+        let rig = corridor(0, &[("demand.csv", &list)]);
+        let study = rig.json("study/study.json");
+        let [low, high] = [0, 1].map(|end| study["sample_range"][end].as_f64().unwrap());
+        assert!(
+            (low..high).contains(&93.3) && high < 3.5 * study["vehicle_hours"].as_f64().unwrap().max(50.0),
+            "{sampled}: {low} to {high}"
+        );
+        assert!(rig.ok("status study").contains(&format!("anything from {low:.0} to {high:.0}")));
+    }
 }

@@ -82,11 +82,14 @@ fn a_verdict_on_clones_holds_the_truth_or_is_withheld() {
 
 /// Its 600 trips wait for 50 hours, and clones of about thirty of them may find half of that, or twice.
 #[test]
-fn a_short_rush_of_thirty_sampled_trips_is_within_its_interval_or_gets_no_verdict() {
-    each_case(0..4, |_, dice| {
-        let (truth, verdict) = judge(dice, Vec::from_iter(130..730), 0.05, false);
+fn a_short_rush_is_within_its_interval_and_gets_a_verdict_from_a_large_sample() {
+    each_case(0..6, |seed, dice| {
+        let (share, most) = if seed < 4 { (0.05, 5.0) } else { (0.25, 2.0) };
+        let (truth, verdict) = judge(dice, Vec::from_iter(130..730), share, false);
         let [low, high] = ["low", "high"].map(|key| verdict["vehicle_hours_saved"][key].as_f64().unwrap());
-        let holds = verdict["effect"] == "saves" && (low..=high).contains(&truth);
-        assert!(holds || verdict["doubts"][0]["cause"] == "few_sampled", "{low} to {high} for {truth}");
+        println!("{seed}: {} ({low:.1} to {high:.1}) for {truth:.1}", verdict["effect"]);
+        assert!((low..=high).contains(&truth) && high < most * truth, "{low} to {high} for {truth}");
+        let may_be_withheld = share < 0.25 && verdict["doubts"][0]["cause"] == "few_sampled";
+        assert!(verdict["effect"] == "saves" || may_be_withheld, "{verdict}");
     });
 }

@@ -84,11 +84,16 @@ fn a_small_sample_gives_ranges_in_place_of_the_hours_of_a_blocking_queue() {
     let ends = |range: &serde_json::Value| [0, 1].map(|end| range[end].as_f64().unwrap());
     for key in ["vehicle_hours", "delay_hours", "speed_kph", "minutes_a_trip"] {
         let [low, high] = ends(&measures["sample_ranges"][key]);
-        assert!((low..high).contains(&whole["totals"][key].as_f64().unwrap()), "{measures} {whole}");
+        let truth = whole["totals"][key].as_f64().unwrap();
+        assert!((low..high).contains(&truth), "{measures} {whole}");
+        // The fastest that it may be is free flow.
+        let most = if key == "speed_kph" { 60.1 } else { 1.5 * truth };
+        assert!(high < most && (key == "delay_hours" || low > 0.0), "{key}: {low} to {high} for {truth}");
         assert!(said[2].contains(&format!("{low:.1} to {high:.1}")), "{}", said[2]);
     }
     let [low, high] = ends(&study["sample_range"]);
-    assert!((low..high).contains(&whole_study["vehicle_hours"].as_f64().unwrap()), "{low} {high}");
+    let truth = whole_study["vehicle_hours"].as_f64().unwrap();
+    assert!((low..high).contains(&truth) && high - low < truth, "{low} to {high} for {truth}");
     assert!(
         said[..2].iter().all(|it| it.contains(&format!("anything from {low:.0} to {high:.0}"))),
         "{said:?}"

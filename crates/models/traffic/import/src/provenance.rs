@@ -53,8 +53,8 @@ impl Provenance {
              A run's own tables and summary count simulated vehicles."
         );
         let copied = format!(
-            "The trips are copies of a sample, {} of each, so they come in clumps. A verdict's interval is wider for the chance \
-             of which were sampled.",
+            "The trips are copies of a sample, {} of each, so they come in clumps. The hours of all the real trips hang on which \
+             were sampled, so a finished study gives a range of them, and a verdict's interval is wider.",
             self.copies
         );
         self.made_up

@@ -30,6 +30,7 @@ use origin_waits::OriginWaits;
 pub use parts::{batches, numbers};
 pub use replay::asides;
 pub use roads::{LinkName, Roads};
+pub use sample_margin::hours as sample_margin_hours;
 use tallies::{Tallies, cores};
 use tidewarp_results::Folder;
 use tidewarp_traffic::Link;

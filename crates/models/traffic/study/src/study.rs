@@ -8,6 +8,7 @@ use tidewarp_import::{Provenance, TripCounts};
 
 use crate::changed_links::listing;
 use crate::lender::Lender;
+use crate::names::roads_of;
 use crate::project::Project;
 use crate::runner::{ChainRunner, check_own};
 use crate::study_words::{closing_report, warnings};
@@ -307,6 +308,18 @@ impl Study {
         let knife_edge = last.and_then(Iteration::knife_edge).map(|ends| ends.map(|hours| expansion * hours));
         let is_in_doubt = last.is_some_and(|last| last.is_undecided() || last.has_many_late());
         let ending = self.ending(history).filter(|_| !is_in_doubt);
+        let vehicle_hours = expansion * last.map_or(0.0, Iteration::vehicle_hours);
+        let (are_copies, margin) = (provenance.copies > 1.0, Trend::of(history).hours_margin());
+        let margin = margin.map(|hours| expansion * hours);
+        let sample_range = match last {
+            Some(_) if are_copies && state == State::Finished => {
+                range_of_copies(&runner.chain, vehicle_hours, margin)?
+            }
+            Some(last) if !are_copies => tidewarp_traffic::travel_range(provenance.sample, |name| {
+                last.loading.total(name).unwrap_or(0)
+            }),
+            _ => None,
+        };
         let record = StudyRecord {
             state,
             reason,
@@ -314,11 +327,7 @@ impl Study {
             converged: ending == Some(Ending::Converged),
             settled: ending.is_some() && state == State::Finished,
             knife_edge,
-            sample_range: last.and_then(|last| {
-                tidewarp_traffic::travel_range(provenance.sample, |name| {
-                    last.loading.total(name).unwrap_or(0)
-                })
-            }),
+            sample_range,
             locked_up: last.is_some_and(Iteration::is_locked_up),
             iterations: history.len(),
             gap: last.map(|last| last.gap),
@@ -329,8 +338,9 @@ impl Study {
             expansion,
             trips: last.map_or(0, |last| expanded(last.trips, expansion)),
             unfinished: last.map_or(0, |last| expanded(last.unfinished, expansion)),
-            vehicle_hours: expansion * last.map_or(0.0, Iteration::vehicle_hours),
-            vehicle_hours_margin: Trend::of(history).hours_margin().map(|hours| expansion * hours),
+            vehicle_hours,
+            // Alone, it would pass for all the doubt that there is.
+            vehicle_hours_margin: margin.filter(|_| !are_copies || sample_range.is_some()),
             warnings: [provenance.warnings(), of_end.unwrap_or_default()].concat(),
             wall_s: runner.chain.seconds(),
             cpu_s: runner.chain.cpu_seconds(),
@@ -340,6 +350,14 @@ impl Study {
         runner.chain.folder().write_json(StudyRecord::NAME, &record)?;
         Ok(record)
     }
+}
+
+/// The hours of the real trips, where the study's are copies of a sample. `of_routes` is the margin of its iterations.
+fn range_of_copies(chain: &Chain, hours: f64, of_routes: Option<f64>) -> Result<Option<[f64; 2]>> {
+    let last = chain.models().open_run(&chain.folder().within(FINAL))?;
+    let margin = tidewarp_report::sample_margin_hours(&last, &roads_of(&last.scenario)?);
+    let margin = margin.map(|margin| margin + of_routes.unwrap_or(0.0));
+    Ok(margin.map(|margin| [(hours - margin).max(0.0), hours + margin]))
 }
 
 /// Says which trips `start` and `end` leave out.
