@@ -1106,3 +1106,9 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 | The calibrations' counts for `assign` had no times | No, but such a file is now refused for a longer study | The same demands, with the period stated |
 | `test_counts_their_sums_and_the_criteria` summed whichever links of a screenline shared an hour | Yes | Each hour's links are a screenline of their own, with the same sums |
 | The appraisal's drawn costs had a maintenance of 0 in any row | No, but such a 0 may now be refused | It has a row of its own, and is drawn only after the opening |
+## Lost inputs, yet to be read by someone else
+
+| test | what it demanded | now |
+|---|---|---|
+| `a_study_whose_agents_have_lost_an_input_stops_until_it_is_told_to_recompute` | A stop, and the right digest after `--recompute` | The right digest from a plain `resume`, after the same loss |
+| `test_work_whose_inputs_are_lost_stops_or_is_right_and_can_be_computed_again` | The right answer, with `--recompute` if need be | The right answer, with no further command |

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use tidewarp_assign::{
     Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
+    Stretch, StretchAccount,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -16,6 +17,9 @@ fn main() -> ExitCode {
     tidewarp::Models::default()
         .with::<tidewarp_phold::Phold>()
         // The runs of a study come first, since the plain models would take their scenarios too.
+        .with::<StretchAccount>()
+        .with::<Stretch<City>>()
+        .with::<Stretch<Imported>>()
         .with::<FirstPlans<City>>()
         .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
         .with::<Contraction<City>>()
@@ -28,6 +32,7 @@ fn main() -> ExitCode {
         .with::<Replanning<Imported>>()
         .with::<Admission<City>>()
         .with::<Admission<Imported>>()
+        .with_hooks::<tidewarp_assign::BareLoading>(&TrafficHooks)
         .with_hooks::<ChoosingLoading<City>>(&TrafficHooks)
         .with_hooks::<ChoosingLoading<Imported>>(&TrafficHooks)
         .with_hooks::<DayLoading<City>>(&TrafficHooks)
