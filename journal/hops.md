@@ -72,3 +72,7 @@ We expected the night to wait for latency, and so that sending at once, a relay 
 - The path still charges the batch, the relay and the network together to `network`.
 - A machine spends about 12.5 core-seconds on a night, tunnels included, so two cores need 6.3 s however evenly they are loaded. A night of 0.65 of today's needs fewer bytes and packets, which only compact regions give.
 - Nearly a quarter of the relays' packets are bare acknowledgements.
+
+## Against the release
+
+A second cluster of 100 machines is to answer what one machine cannot: how the night compares with `211d5a8e`'s there, and what a study and a ranking of the whole city now cost.
