@@ -31,6 +31,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [relay](relay.md) | How can the cost of frames follow machines, and not pairs of workers? |
 | [slow-machines](slow-machines.md) | Why did the first planners fail where workers share cores? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
+| [jumping-spots](jumping-spots.md) | Why did the balancer lose on one machine, and what of agents that share cores? |
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
 | [unpaced-collapse](unpaced-collapse.md) | Why did the benchmark of heavy rollback stop finishing, and recover from nothing? |
 | [borders](borders.md) | Which LPs share a tile? |
@@ -151,6 +152,8 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [sparing-choice](sparing-choice.md) | Why did the city lock up, and what keeps it moving? |
 | [cheap-loadings](cheap-loadings.md) | Why did a study's loading cost 3.6 plain runs, and start so late? |
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
+| [lost-inputs](lost-inputs.md) | What does a study do when an input is lost? |
+| [stretches](stretches.md) | How does a region iterate without laying out the whole network three times an iteration? |
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |

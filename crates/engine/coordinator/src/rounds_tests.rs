@@ -42,6 +42,7 @@ impl Rig {
             workers_per_machine: vec![2],
             owners: vec![0, 1],
             sources: Vec::new(),
+            workers_beside: Vec::new(),
             is_wary: false,
             most_bundles: 1,
         };
@@ -122,6 +123,20 @@ fn moves_wait_neither_for_a_distant_worker_nor_for_a_long_tick() {
     for ticks_in_a_round in [1, 0] {
         let rig = Rig { ticks_in_a_round, moves: vec![SHIFT], ..Rig::new() };
         assert!(rig.soon(|rig| rig.round().moves == [SHIFT]), "at {ticks_in_a_round} ticks a round");
+    }
+}
+
+#[test]
+fn moves_go_in_waves_and_hold_nobody() {
+    let moves = vec![SHIFT, Move { tile: 1, to: 1 }];
+    for (tiles_at_home, least_rounds) in [(2, 1), (1, 50)] {
+        let mut rig = Rig { moves: moves.clone(), tiles_at_home, ..Rig::new() };
+        let polls = Vec::from_iter((0..300).map(|_| rig.round()));
+        let waves = Vec::from_iter(polls.iter().filter(|poll| !poll.moves.is_empty()));
+        assert_eq!(Vec::from_iter(waves.iter().map(|poll| &poll.moves[..])), [&moves[..1], &moves[1..]]);
+        assert!((least_rounds..3 * least_rounds).contains(&(waves[1].round - waves[0].round)));
+        let mut calm = Rig { tiles_at_home, ..Rig::new() };
+        assert!(polls.iter().all(|poll| poll.pace.window == calm.round().pace.window));
     }
 }
 

@@ -1,8 +1,9 @@
 //! Plain values to bytes and back, for tiles that are saved or moved. Both ends run the same program.
 
 use bytemuck::Pod;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::compression::{Compressor, decompress};
+use crate::compression::{Compressor, decompress_into};
 
 /// The buffers that a larger tile needed are given back.
 const KEPT_BYTES: usize = 1 << 20;
@@ -22,6 +23,10 @@ impl Writer {
         self.plain.extend_from_slice(bytemuck::bytes_of(value));
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.plain.reserve(bytes);
+    }
+
     pub fn count(&mut self, count: usize) {
         self.value(&(count as u32));
     }
@@ -38,6 +43,11 @@ impl Writer {
         self.slice(values);
     }
 
+    /// Ends with a checksum of all that was written.
+    pub fn seal(&mut self) {
+        self.value(&xxh3_64(&self.plain));
+    }
+
     /// Compresses what was written, and leaves the writer empty for reuse.
     pub fn finish(&mut self) -> Vec<u8> {
         let bytes = self.compressor.compress(&self.plain);
@@ -49,31 +59,49 @@ impl Writer {
     }
 }
 
-pub struct Reader {
-    bytes: Vec<u8>,
-    position: usize,
+pub struct Reader<'a> {
+    all: &'a [u8],
+    rest: &'a [u8],
 }
 
-impl Reader {
-    pub fn open(compressed: &[u8]) -> Result<Self, Garbled> {
-        Ok(Self { bytes: decompress(compressed)?, position: 0 })
+impl<'a> Reader<'a> {
+    pub fn open(compressed: &[u8], buffer: &'a mut Vec<u32>) -> Result<Self, Garbled> {
+        let all = &*decompress_into(compressed, buffer)?;
+        Ok(Self { all, rest: all })
     }
 
+    /// Checks what [`Writer::seal`] wrote.
+    pub fn check_seal(&self) -> Result<(), Garbled> {
+        let (sealed, &seal) = self.all.split_last_chunk().ok_or(Garbled)?;
+        (xxh3_64(sealed) == u64::from_ne_bytes(seal)).then_some(()).ok_or(Garbled)
+    }
+
+    #[inline]
+    fn take(&mut self, bytes: usize) -> Result<&'a [u8], Garbled> {
+        self.rest.split_off(..bytes).ok_or(Garbled)
+    }
+
+    #[inline]
     pub fn value<T: Pod>(&mut self) -> Result<T, Garbled> {
-        let bytes = self.bytes.get(self.position..self.position + size_of::<T>()).ok_or(Garbled)?;
-        self.position += size_of::<T>();
-        Ok(bytemuck::pod_read_unaligned(bytes))
+        self.take(size_of::<T>()).map(bytemuck::pod_read_unaligned)
     }
 
     pub fn count(&mut self) -> Result<u32, Garbled> {
         self.value()
     }
 
-    pub fn fill<T: Pod>(&mut self, values: &mut [T]) -> Result<(), Garbled> {
-        values.iter_mut().try_for_each(|value| self.value().map(|read| *value = read))
+    /// A count, if there could be that many words left. So a garbled one reserves little memory.
+    pub fn most_of(&self, count: u32) -> usize {
+        (count as usize).min(self.rest.len() / size_of::<u32>())
     }
 
-    pub fn list<T: Pod, List: FromIterator<T>>(&mut self) -> Result<List, Garbled> {
-        (0..self.count()?).map(|_| self.value()).collect()
+    pub fn fill<T: Pod>(&mut self, values: &mut [T]) -> Result<(), Garbled> {
+        let bytes: &mut [u8] = bytemuck::cast_slice_mut(values);
+        self.take(bytes.len()).map(|read| bytes.copy_from_slice(read))
+    }
+
+    pub fn list<T: Pod>(&mut self) -> Result<Vec<T>, Garbled> {
+        let count = self.count()? as usize;
+        self.take(count * size_of::<T>()).map(bytemuck::pod_collect_to_vec)
     }
 }

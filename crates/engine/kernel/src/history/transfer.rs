@@ -1,31 +1,74 @@
 //! Moving history: to another worker with its tile, or to the end of the log, to close the gaps in it.
 
-use tidewarp_model::{Changes, Journal, Model, QueueChange, TileId, Time};
+use std::collections::BTreeMap;
+use std::mem::take;
 
-use super::{Chain, Entry, History};
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{Changes, Journal, JournalMark, Model, QueueChange, TileId, Time};
+
+use super::{Chain, Entry, History, LateWork};
 use crate::codec::{Garbled, Reader, Writer};
 use crate::lps::Lps;
 
+/// Events that take longer than this cost more to run again than their history costs to send. See `journal/migration.md`.
+const DEAREST_REPLAY_NS: f32 = 1000.0;
+
+/// Some executed events, and what they took.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Effort {
+    pub events: u32,
+    ns: f32,
+    /// How many more events they sent than they used up, in the visits where they did.
+    growth: i64,
+}
+
+impl Effort {
+    pub fn ns_per_event(self) -> f32 {
+        self.ns / self.events.max(1) as f32
+    }
+
+    /// To run a burst again would take memory for its messages, for which the new owner has kept no room.
+    pub fn is_cheap_to_repeat(self) -> bool {
+        self.ns_per_event() <= DEAREST_REPLAY_NS && self.growth <= self.events.into()
+    }
+}
+
 impl<M: Model> History<M> {
-    /// Writes out the events of a tile's LPs, which then no longer count here.
-    pub fn release(&mut self, lps: &mut Lps<M>, writer: &mut Writer) {
-        let mut entries: Vec<_> = lps.chains().flat_map(|chain| self.since(chain, 0)).collect();
-        writer.count(entries.len());
-        while let Some((done, changes)) = entries.pop() {
-            writer.value(done);
-            encode_changes(changes, writer);
+    /// Gives the work of tiles that are leaving, which then no longer counts here: all that is at or after GVT, and how
+    /// much each tile has in all.
+    pub fn release(
+        &mut self,
+        gvt: Time,
+        is_leaving: impl Fn(TileId) -> bool,
+    ) -> (LateWork<'_, M>, BTreeMap<TileId, Effort>) {
+        let (mut visits, mut efforts) = (self.visits_from(gvt), BTreeMap::<_, Effort>::new());
+        visits.retain(|&(tile, _)| is_leaving(tile));
+        for visit in self.visits.iter_mut().filter(|visit| is_leaving(visit.tile)) {
+            let (effort, events) = (efforts.entry(visit.tile).or_default(), take(&mut visit.survivors));
+            effort.events += events;
+            effort.growth += if events > 0 { visit.growth.max(0) } else { 0 };
+            effort.ns += events as f32 * visit.ns_per_event;
         }
-        for index in 0..lps.ids.len() {
-            while self.pop_newest(lps.chain(index)).is_some() {}
+        (LateWork { log: &self.log, time: gvt, visits }, efforts)
+    }
+
+    /// Writes out executed events whole, the oldest first.
+    pub fn encode(entries: &[(&Entry<M>, Changes<M>)], writer: &mut Writer) {
+        writer.count(entries.len());
+        for (done, changes) in entries {
+            // These mean nothing in another log, and zeros take no room.
+            writer.value(&Entry::<M> { previous: 0, changes_from: JournalMark::default(), ..**done });
+            encode_changes(changes, writer);
         }
     }
 
-    /// Reads what [`History::release`] wrote, as one visit.
+    /// Reads what [`History::encode`] wrote, as one visit.
     pub fn adopt(
         &mut self,
         tile: TileId,
         lps: &mut Lps<M>,
-        ns_per_event: f32,
+        effort: Effort,
         reader: &mut Reader,
     ) -> Result<(), Garbled> {
         let (mut journal, mut latest) = (Journal::default(), 0);
@@ -35,10 +78,11 @@ impl<M: Model> History<M> {
             let is_possible = !{ done.event }.is_anti() && done.event.time < Time::MAX;
             let index = lps.ids.find(done.event.lp).filter(|_| is_possible).ok_or(Garbled)?;
             self.append(lps.chain(index), &done, journal.all());
-            latest = latest.max(done.event.time);
+            (latest, self.new_growth) =
+                (latest.max(done.event.time), effort.growth.clamp(0, u32::MAX.into()));
             Ok(())
         });
-        self.end_visit(tile, latest, ns_per_event);
+        self.end_visit(tile, latest, effort.ns_per_event());
         outcome
     }
 
@@ -79,7 +123,7 @@ impl<M: Model> History<M> {
     }
 }
 
-fn encode_changes<M: Model>(changes: Changes<M>, writer: &mut Writer) {
+fn encode_changes<M: Model>(changes: &Changes<M>, writer: &mut Writer) {
     writer.count(changes.cells.len());
     for (cell, before) in changes.cells {
         writer.value(cell);
