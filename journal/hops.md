@@ -76,3 +76,19 @@ We expected the night to wait for latency, and so that sending at once, a relay 
 ## Against the release
 
 A second cluster of 100 machines is to answer what one machine cannot: how the night compares with `211d5a8e`'s there, and what a study and a ranking of the whole city now cost.
+
+Its hosts were busier. Each build had its own agents on the same machines, and the nights took turns, with 600 workers and the pinned digests. The new build is `6a9fbdde`, which also has cheaper moves and new groups of copies.
+
+| | night time, s | median | core-seconds, median |
+|---|---|---|---|
+| `211d5a8e` | 16.2, 17.6, 13.9, 11.7, 22.5, 13.4, 12.1; 14.0, 18.5, 12.7, 15.9, 17.1, 15.2, 12.0 | 14.6 | 727 |
+| The new build | 17.5, 16.1, 11.8, 13.3, 13.9, 16.8; 13.8, 20.3, 18.5, 15.8, 18.4, 15.6, 9.6, 10.8 | 15.7 | 733 |
+
+**That is no gain, where 0.65 was the aim.** The means are equal, and the tenth that the quiet cluster seemed to give is not confirmed. The two quickest nights were the new build's, once the hosts had calmed.
+But four of its nights had over 3 s of waiting for GVT on the path, against one of the release's. So on busy hosts the shifted tiles may still lose to the chain of corrections. A step that shortens while GVT lags is untried.
+In most nights of both builds the balancer sorted the machines afresh and moved every tile.
+
+On 32 quiet cores, five nights of each in turn took 21.0 to 22.1 s with the release and 21.2 to 21.9 s now, and 594 core-seconds against 587 by medians. That is no gain either.
+
+The study of the whole city took 681 s and 27,400 core-seconds, which is 47 of those nights against a target of 15. The release had taken 907 s and 58,900 on another day's machines, under a laxer rule for stopping, and ended 0.3% lower.
+So the rule on lasting delays came down the whole ladder without locking. Its gap was not checked by an independent search at this size. On 32 cores, a study of 130,000 intersections took 0.71 of the release's core-seconds, by the medians of three runs in turn.
