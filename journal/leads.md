@@ -172,3 +172,6 @@ It has the message of `a_run_should_keep_its_size_under_a_slow_coordinator`, and
 - `adopt` deletes a finished run that the other cluster deleted, even after a plain `resume` or a repeated submission here was acknowledged. Neither writes a command. The dry run warns, and the reference now says so.
 - An agent was paused for 6 s while it freed surplus copies, and a holder was wiped meanwhile. On waking it went on, which left one copy for 5 s. That was in one try of seven. A proof should expire.
 - The clients of `211d5a8e` cannot read `deleted_there` in a list of foreign runs, by reading.
+
+**A ranking on 100 machines, seen once**
+- Ten projects of the whole city, with five seeds, began about a hundred small runs at once. The coordinator then changed at least nine times in half a minute, with no machine lost, and the command stopped. `resume` went on. The cause is not known. Two-core hosts run etcd, the coordinator and workers together.
