@@ -61,6 +61,9 @@ def test_work_whose_inputs_are_lost_goes_on_and_is_right(site, work, disks):
     for machine in random.sample(cluster.hosts, disks):
         shutil.rmtree(site.folder / f"d{machine}")
     cluster.start()
+    # Two, since a run that ended just before the loss may be recorded only now.
+    going_on = len(runs(site.folder / "out")) + 2
+    until("the work to go on", lambda: len(runs(site.folder / "out")) >= going_on or command.poll() is not None, 180)
     assert exit_code(command, 180) == 0, (site.folder / "command.log").read_text()[-1000:]
     assert_right(site)
 
