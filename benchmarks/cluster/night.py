@@ -3,7 +3,8 @@
 
     benchmarks/cluster/night.py --cluster https://alpha:7400 --credentials DIR --out DIR default scatter compact
 
-Each run's summary, log and timeline stay in the output folder, for plots.py. Faults and outside load are up to
+Each run's summary, log and timeline stay in the output folder, for plots.py, and its phases for
+where_time_goes.py. Faults and outside load are up to
 whoever runs it; see busy_loops.py.
 """
 
@@ -51,7 +52,7 @@ def run(options, name, flags):
     shutil.rmtree(results, ignore_errors=True)
     command = [options.program, "run", options.scenario, "--out", results, "--workers", options.workers]
     command += ["--cluster", options.cluster, "--credentials", options.credentials, *shlex.split(flags)]
-    began = time.monotonic()
+    began, began_at = time.monotonic(), time.time()
     with open(options.out / f"{name}.log", "w") as log:
         client = subprocess.Popen(map(str, command), stdout=log, stderr=log)
         try:
@@ -63,7 +64,21 @@ def run(options, name, flags):
     shutil.copy(results / "summary.json", options.out / f"{name}.json")
     shutil.copy(results / "timeline.parquet", options.out / f"{name}.parquet")
     shutil.rmtree(results)
-    return seconds, json.loads((options.out / f"{name}.json").read_text())
+    summary = json.loads((options.out / f"{name}.json").read_text())
+    with open(options.out / "phases.csv", "a") as file:
+        for phase, start, end in phases(summary):
+            print(f"{name} {phase},{began_at + start},{began_at + end}", file=file)
+    return seconds, summary
+
+
+def phases(summary: dict) -> list[tuple[str, float, float]]:
+    """In seconds from the submission. The client's way to the cluster and back counts towards the start."""
+    statistics = summary["statistics"]
+    if summary["state"] != "finished":
+        return []
+    lag = summary["saved_s"] - statistics["saves"][-1]["published_ns"] / 1e9
+    first, last = (lag + statistics[name + "_ns"] / 1e9 for name in ["startup", "last_event"])
+    return [("start", 0, first), ("simulation", first, last), ("end", last, summary["wall_s"])]
 
 
 def describe(seconds, summary):

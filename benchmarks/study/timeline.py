@@ -2,6 +2,8 @@
 """Runs a study, and prints each of its runs with its seconds, this machine's busy core-seconds and its totals.
 
 Usage: timeline.py OUT tidewarp assign SCENARIO [OPTION...]
+
+The runs' times also go to OUT.phases.csv, for ../cluster/where_time_goes.py.
 """
 
 import json
@@ -37,6 +39,8 @@ def main() -> int:
         now, busy = time.monotonic(), busy_seconds()
         times = f"{now - began:6.1f} s  {name:15} {now - before:5.1f} s {busy - busy_before:5.0f} core-s"
         print(times, remarks, flush=True)
+        with out.with_suffix(".phases.csv").open("a") as file:
+            print(f"{name},{time.time() - (now - before)},{time.time()}", file=file)
         before, busy_before = now, busy
 
     while True:
