@@ -9,7 +9,7 @@ And on empty roads the city's own routes already had a gap of 14.5%, which took 
 ## The choice
 
 - **One contraction hierarchy of the empty roads** gives a fan's 64 lanes of times only where a search asks. It is never customised, which is what [an earlier trial](router.md) found too dear.
-  A run with one LP builds it and writes it as a table. Each machine reads that once, and keeps it on its shelf for the whole study.
+  A run builds it, [district by district](district-hierarchy.md), and writes it as a table. Each machine reads that once, and keeps it on its shelf for the whole study.
   At full size a prototype had 13 million hops, took 100 to 118 core-seconds, and made a fan cost 12 ms with all its routes or 3.5 ms with a tenth.
 - **A large synthetic city starts on its fastest routes.** An import has those already, or has its user's.
 - **A replanning follows and times a route once,** unless a rule, a closure or a full exit bears on it.
@@ -51,7 +51,7 @@ On a third city, of 40,000 intersections with short trips, one worker and three 
 | idea | result |
 |---|---|
 | The crate `fast_paths` | It took 7.5 core-seconds for the small city's 803,000 hops, where a prototype of ours took 4.6 for 840,000. It has one thread, and answers only its own queries |
-| A hierarchy on each machine | It would add about 10,000 core-seconds on 100 machines. Now one machine takes the 100 while the others wait, which on two cores is about 50 s |
+| A hierarchy on each machine | It would add about 10,000 core-seconds on 100 machines. |
 | A hierarchy for each case of a comparison | Not built. A region of 42,000 trips was replanned in 16 and 12 core-seconds by landmarks alone, and in 22 and 13 by sweeps |
 | 32 or 16 lanes, to stay in the cache | The fastest routes took 9.8 to 11.5 µs and 12.7 µs each, for 9.2. For a tenth of the trips there was no difference beyond the noise |
 | AVX-512; trips sorted by direction | 8.6 and 8.8 µs a trip, for 9.8. It is probably bound by memory |

@@ -27,7 +27,7 @@ pub use program::Models;
 pub use tidewarp_chain::{Chain, ChainStatus, ChainedRun, Share, Side};
 pub use tidewarp_model::{
     Array, ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting,
-    Shelf, Table, Time, Total, TotalFormat, Zeroable, hash,
+    Shelf, Table, Time, Total, TotalFormat, Zeroable, hash, note_headway,
 };
 pub use tidewarp_results::{Folder, Needs, Summary};
 pub use tidewarp_run::ModelSet;

@@ -23,7 +23,7 @@ pub struct Usage {
     pub is_runnable: bool,
     /// Whose handler it is in, if it is starting or closing LPs, or is wary enough to say.
     pub lp: Option<LpId>,
-    /// Whether its input is being fetched, or it is making something that the machine's workers share.
+    /// Whether its input is being fetched, it is making something that the machine's workers share, or its model notes headway.
     pub is_preparing: bool,
     /// The core that it was last on, and for how long the machine has had that core. A virtual machine's host can withhold one.
     pub core: Option<(u32, Duration)>,

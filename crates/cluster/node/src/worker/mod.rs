@@ -137,6 +137,10 @@ impl Process {
 
         let segment = Arc::new(Segment::open(setup.layout, segment)?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
+        let shared = Arc::downgrade(&segment);
+        tidewarp_model::on_headway(move || {
+            shared.upgrade().inspect(|segment| segment.has_made_headway(slot).store(1, Relaxed));
+        });
         let mut host = Machine {
             agent,
             woken_at: Stamp::default(),

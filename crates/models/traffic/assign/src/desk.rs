@@ -172,6 +172,7 @@ impl Desk {
         own: &mut Drive,
         other: &mut Drive,
     ) -> bool {
+        tidewarp_model::note_headway();
         let (loaded, graph, trip) = (brief.loaded, &brief.loaded.router.graph, proposal.trip);
         let clock = |arc, elapsed_ms| self.forecast.after(loaded, arc, start.depart, elapsed_ms);
         let roadmap = self.lines.as_ref().map_or(&**graph, |lines| &lines.roadmap);

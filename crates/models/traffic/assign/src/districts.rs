@@ -11,37 +11,55 @@ pub struct Districts {
     /// By tile.
     desks: Array<u32>,
     intersections: u32,
+    bits: u32,
 }
 
 struct Tile {
     number: u32,
     position: [f32; 2],
-    witnesses: u64,
+    weight: u64,
 }
 
 impl Districts {
     pub fn new<N: BaseNetwork>(roads: &Roads<N>, replanning: &EarlierRun, count: u32) -> Self {
+        Self::weighed(roads, count, &[replanning], |tiles, bits| {
+            for witness in Filed::read_witnesses(replanning).list {
+                tiles[(witness.maker >> bits) as usize].weight += 1;
+            }
+        })
+    }
+
+    pub fn of_equal_size<N: BaseNetwork>(roads: &Roads<N>, count: u32) -> Self {
+        Self::weighed(roads, count, &[], |tiles, _| tiles.iter_mut().for_each(|tile| tile.weight = 1))
+    }
+
+    fn weighed<N: BaseNetwork>(
+        roads: &Roads<N>,
+        count: u32,
+        sources: &[&EarlierRun],
+        weigh: impl FnOnce(&mut [Tile], u32),
+    ) -> Self {
         let intersections = roads.intersections();
         let bits = ModelSpec::usual_tile_bits(intersections);
         let mut desks = vec![0; intersections.div_ceil(1 << bits) as usize];
         if count == 1 {
-            return Self { desks: desks.into(), intersections };
+            return Self { desks: desks.into(), intersections, bits };
         }
-        let desks = roads.shelf.get(&format!("{count} districts"), &[replanning], || {
+        let desks = roads.shelf.get(&format!("{count} districts"), sources, || {
             let position = |number| roads.tile_position(origins(number, intersections)).unwrap_or_default();
-            let tiles = (0..desks.len() as u32).map(|number| Tile {
-                number,
-                position: position(number),
-                witnesses: 0,
-            });
+            let tiles =
+                (0..desks.len() as u32).map(|number| Tile { number, position: position(number), weight: 0 });
             let mut tiles = Vec::from_iter(tiles);
-            for witness in Filed::read_witnesses(replanning).list {
-                tiles[(witness.maker >> bits) as usize].witnesses += 1;
-            }
+            weigh(&mut tiles, bits);
             divide(&mut tiles, 0..count, &mut desks);
             desks.into()
         });
-        Self { desks, intersections }
+        Self { desks, intersections, bits }
+    }
+
+    #[inline]
+    pub fn of(&self, intersection: LpId) -> u32 {
+        self.desks[(intersection >> self.bits) as usize]
     }
 
     pub fn origins_of(&self, desk: u32) -> LpSet {
@@ -68,11 +86,11 @@ fn divide(tiles: &mut [Tile], desks: Range<u32>, by_tile: &mut [u32]) {
     tiles.sort_by(|one, other| {
         one.position[axis].total_cmp(&other.position[axis]).then(one.number.cmp(&other.number))
     });
-    let all: u64 = tiles.iter().map(|tile| tile.witnesses).sum();
+    let all: u64 = tiles.iter().map(|tile| tile.weight).sum();
     let (share, mut so_far) = (all * u64::from(middle - desks.start) / desks.len() as u64, 0);
     let fits = |tile: &&Tile| {
-        so_far += tile.witnesses;
-        so_far - tile.witnesses / 2 <= share
+        so_far += tile.weight;
+        so_far - tile.weight / 2 <= share
     };
     let (near, far) = tiles.split_at_mut(tiles.iter().take_while(fits).count());
     divide(near, desks.start..middle, by_tile);
@@ -87,7 +105,7 @@ mod tests {
     fn a_hot_spot_is_shared_evenly_among_compact_districts() {
         let witnesses = |number: u32| if number % 100 < 20 && number / 100 < 20 { 50 } else { 1 };
         let position = |number: u32| [number % 100, number / 100].map(|along| along as f32);
-        let tile = |number| Tile { number, position: position(number), witnesses: witnesses(number) };
+        let tile = |number| Tile { number, position: position(number), weight: witnesses(number) };
         let (mut desks, mut sides) = (vec![0; 10_000], 0);
         divide(&mut Vec::from_iter((0..10_000).map(tile)), 0..37, &mut desks);
         for desk in 0..37 {

@@ -17,8 +17,8 @@ pub(crate) fn units(ms: u32) -> Units {
 /// the hops that come down to it.
 #[derive(Default)]
 pub struct Hierarchy {
-    /// Where each list begins, and then where the last one ends.
-    starts: Array<u32>,
+    /// Where each list begins and ends: first all those up, and then all those down.
+    spans: Array<[u32; 2]>,
     hops: Array<Hop>,
 }
 
@@ -32,44 +32,47 @@ pub struct Hop {
 }
 
 impl Hierarchy {
-    /// `fill` hands over each hop with the number of its list, in their order.
+    /// `fill` hands over each hop with the number of its list, and all of one list together.
     pub fn of_hops(intersections: u32, fill: impl FnOnce(&mut dyn FnMut(u32, Hop))) -> Self {
-        let (mut starts, mut hops) = (Vec::new(), Vec::new());
+        let (mut spans, mut hops) = (vec![[0; 2]; 2 * intersections as usize], Vec::new());
         fill(&mut |list, hop| {
-            starts.resize(list as usize + 1, hops.len() as u32);
+            let ([start, end], next) =
+                (&mut spans[(list % 2 * intersections + list / 2) as usize], hops.len() as u32);
+            assert!(*end == 0 || *end == next, "a list's hops are not all together");
+            (*start, *end) = (if *end == 0 { next } else { *start }, next + 1);
             hops.push(hop);
         });
-        starts.resize(2 * intersections as usize + 1, hops.len() as u32);
-        Self { starts: starts.into(), hops: hops.into() }
+        Self { spans: spans.into(), hops: hops.into() }
     }
 
     pub fn lists(&self) -> u32 {
-        self.starts.len().saturating_sub(1) as u32
+        self.spans.len() as u32
     }
 
     #[inline(always)]
-    pub fn list(&self, number: u32) -> &[Hop] {
-        &self.hops[self.starts[number as usize] as usize..self.starts[number as usize + 1] as usize]
+    fn list(&self, place: usize) -> &[Hop] {
+        let [start, end] = self.spans[place];
+        &self.hops[start as usize..end as usize]
     }
 
     #[inline(always)]
     pub(crate) fn up_from(&self, at: LpId) -> &[Hop] {
-        self.list(2 * at)
+        self.list(at as usize)
     }
 
     #[inline(always)]
     pub(crate) fn down_to(&self, at: LpId) -> &[Hop] {
-        self.list(2 * at + 1)
+        self.list(self.spans.len() / 2 + at as usize)
     }
 }
 
 impl Arrays for Hierarchy {
     fn into_bytes(self) -> Vec<Bytes> {
-        (self.starts, self.hops).into_bytes()
+        (self.spans, self.hops).into_bytes()
     }
 
     fn from_bytes(arrays: &mut dyn Iterator<Item = Bytes>) -> Self {
-        let (starts, hops) = Arrays::from_bytes(arrays);
-        Self { starts, hops }
+        let (spans, hops) = Arrays::from_bytes(arrays);
+        Self { spans, hops }
     }
 }

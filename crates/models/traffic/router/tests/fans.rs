@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use tidewarp_model::hash::mix;
-use tidewarp_router::{Arc, Atlas, Entrances, Fan, NEVER, Road, Roadmap, Wish};
+use tidewarp_router::{Arc, Atlas, Entrances, Fan, Hierarchy, NEVER, Road, Roadmap, Wish, contract};
 
 const INTERSECTIONS: u32 = 300;
 
@@ -25,6 +25,32 @@ fn drawn(seed: u64) -> Vec<Road> {
         }
     }
     roads
+}
+
+/// In each stage, a district is so many intersections in a row.
+fn atlas(map: &Roadmap, sizes: &[u32]) -> Atlas {
+    let (entrances, mut hops, mut legs) = (Entrances::new(map), Vec::new(), Vec::new());
+    for (stage, &size) in sizes.iter().enumerate() {
+        let earlier: Vec<tidewarp_router::Leg> = std::mem::take(&mut legs);
+        for first in (0..INTERSECTIONS).step_by(size as usize) {
+            let district = first..INTERSECTIONS.min(first + size);
+            let is_inside = |at| district.contains(&at);
+            let mut own =
+                Vec::from_iter(earlier.iter().copied().filter(|it| is_inside(it.from) || is_inside(it.to)));
+            if stage == 0 {
+                let centroids = map.first_legs(&entrances, district.clone(), is_inside);
+                hops.extend(centroids.hops);
+                own = centroids.legs;
+            }
+            let outcome = contract(own, is_inside);
+            hops.extend(outcome.hops);
+            legs.extend(outcome.legs);
+        }
+    }
+    assert!(legs.is_empty());
+    let hierarchy =
+        Hierarchy::of_hops(INTERSECTIONS, |add| hops.into_iter().for_each(|(list, hop)| add(list, hop)));
+    Atlas { entrances, hierarchy }
 }
 
 fn dijkstra(roads: &[Road], origin: u32, link_ms: impl Fn(&Road) -> u32) -> Vec<Option<u32>> {
@@ -61,7 +87,8 @@ fn the_fastest_routes_are_dijkstras_and_candidates_nearly_so() {
     for seed in 0..12 {
         let roads = drawn(seed);
         let (map, mut fan) = (Roadmap::new(INTERSECTIONS, &roads, None), Fan::default());
-        let atlas = Atlas { entrances: Entrances::new(&map), hierarchy: map.contract(3) };
+        let atlas =
+            atlas(&map, [&[300][..], &[100, 300], &[30, 70, 170, 300], &[1, 2, 300]][seed as usize % 4]);
         let empty_ms = |road: &Road| road.arc.empty_ms;
         let jammed_ms = |road: &Road| road.arc.empty_ms * if road.link.is_multiple_of(9) { 5 } else { 1 };
         for origin in (0..INTERSECTIONS).map(|it| it * 7 % INTERSECTIONS).step_by(3) {
@@ -84,13 +111,4 @@ fn the_fastest_routes_are_dijkstras_and_candidates_nearly_so() {
     }
     assert!(counts.iter().all(|&count| count > 10_000), "{counts:?}");
     assert!(100 * savings_ms[0] > 95 * savings_ms[1], "{savings_ms:?}");
-}
-
-#[test]
-fn a_hierarchy_is_the_same_with_any_number_of_threads() {
-    for seed in 0..6 {
-        let map = Roadmap::new(INTERSECTIONS, &drawn(seed), None);
-        let (one, many) = (map.contract(1), map.contract(5));
-        assert!((0..2 * INTERSECTIONS).all(|list| one.list(list) == many.list(list)), "{seed}");
-    }
 }

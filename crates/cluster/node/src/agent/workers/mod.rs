@@ -142,9 +142,11 @@ impl Workers {
         let usage = |(pid, (_, worker))| {
             let (usage, WorkerProcess { segment, supply, .. }) =
                 (usage_of(pid)?, &self.groups.get(&epoch)?.process);
-            let lp = segment.running_lp(segment.layout.endpoint_of(worker)).load(Relaxed).checked_sub(1);
+            let slot = segment.layout.endpoint_of(worker);
+            let lp = segment.running_lp(slot).load(Relaxed).checked_sub(1);
             let is_asleep = usage.is_asleep || is_debugged || supply.has_just_served(worker);
-            let is_preparing = supply.is_preparing(worker) && !is_frozen(pid);
+            let has_made_headway = segment.has_made_headway(slot).swap(0, Relaxed) != 0;
+            let is_preparing = (has_made_headway || supply.is_preparing(worker)) && !is_frozen(pid);
             Some((worker, Usage { is_asleep, lp, is_preparing, ..usage }))
         };
         pids.filter_map(usage).collect()

@@ -145,6 +145,11 @@ impl Segment {
         &self.atomics().0[worker * BELL_WORDS + 6]
     }
 
+    /// Whether a worker's model has noted any headway since the agent last looked.
+    pub(crate) fn has_made_headway(&self, worker: usize) -> &AtomicU32 {
+        &self.atomics().0[worker * BELL_WORDS + 7]
+    }
+
     /// How far a worker has come in virtual time.
     pub(crate) fn position(&self, worker: usize) -> &AtomicU64 {
         &self.atomics().1[1 + worker]

@@ -14,6 +14,7 @@ use crate::router::{ArcId, Journey, Lawfulness, Reach, Search, Start};
 impl<N: BaseNetwork> Replanning<N> {
     pub(super) fn judge(&self, trip: &Driven, search: &mut Search, review: &mut Review) {
         let (router, &Driven { plan, start, ref route, .. }) = (&self.router().0.router, trip);
+        tidewarp_model::note_headway();
         let own = match trip.plain {
             Some(plain) => Some(Reach { cost_ms: plain.own_ms, elapsed_ms: plain.own_ms }),
             None => router.reach(start, route.iter().copied()),

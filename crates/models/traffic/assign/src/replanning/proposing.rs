@@ -80,6 +80,7 @@ impl<N: BaseNetwork> Replanning<N> {
         let is_thin = alike.len() * INTERSECTIONS_FOR_A_TRIP < self.roads.intersections() as usize;
         let (router, atlas) = (&loaded.router, self.contracted.atlas().filter(|_| is_thin));
         for (done, trip @ &Driven { plan, start, .. }) in alike.iter().enumerate() {
+            tidewarp_model::note_headway();
             let (case, goal) = (self.case_of(trip), plan.route.destination);
             let is_dear = looks.get() * (alike.len() - done) > done * router.graph.arcs() / 2;
             let other = if !has_tree && !self.has_reason_to_search(&case) {

@@ -9,7 +9,7 @@ use tidewarp_assign::{
 };
 use tidewarp_model::ColumnKind::{U32, U64};
 use tidewarp_model::{EarlierRun, LpId, Table, Time};
-use tidewarp_router::{Atlas, Entrances, Fan, Wish};
+use tidewarp_router::{Atlas, Entrances, Fan, Hierarchy, Wish, contract};
 use tidewarp_traffic::City;
 
 use crate::rig::{Memory, town};
@@ -114,7 +114,11 @@ fn nobody_gains_by_entering_later_and_no_link_is_faster_than_when_empty() {
 fn a_fan_finds_nearly_all_the_savings_whatever_it_was_asked_before() {
     let (router, plans) = jammed_town();
     let graph = &router.graph;
-    let atlas = Atlas { entrances: Entrances::new(graph), hierarchy: graph.contract(2) };
+    let entrances = Entrances::new(graph);
+    let hops = contract(graph.first_legs(&entrances, 0..graph.intersections(), |_| true).legs, |_| true).hops;
+    let hierarchy =
+        Hierarchy::of_hops(graph.intersections(), |add| hops.iter().for_each(|it| add(it.0, it.1)));
+    let atlas = Atlas { entrances, hierarchy };
     let (mut fan, mut possible_ms, mut found_ms) = (Fan::default(), 0, 0);
     for origin in 0..graph.intersections() {
         let walks = Walks::of_plans(graph, plans.from(origin).iter().map(|plan| (origin, plan)), &plans);
@@ -143,7 +147,7 @@ fn a_fan_finds_nearly_all_the_savings_whatever_it_was_asked_before() {
 #[test]
 fn a_hierarchy_that_is_read_from_its_table_gives_the_fastest_first_plans_and_nearly_all_proposals() {
     let mut memory = Memory::default();
-    memory.run("hops", town(&["hierarchy={}"]), &[]).unwrap();
+    memory.run("hops", town(&["hierarchy={district=20}"]), &[]).unwrap();
     memory.run("first", town(&["first_plans={hierarchy='hops'}"]), &[]).unwrap();
     let scenario =
         judged_loading(&town(&[]), &memory.run("own", town(&["first_plans={}"]), &[]).unwrap(), 100);
