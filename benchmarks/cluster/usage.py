@@ -72,7 +72,7 @@ def sample(collector: str, interface: str | None) -> None:
     host, port = collector.rsplit(":", 1)
     processes, lines = Processes(), list[str]()
     with socket.create_connection((host, int(port))) as link:
-        name = link.getsockname()[0]
+        name = "{}:{}".format(*link.getsockname())
         while True:
             if len(lines) % SAMPLES_FOR_EACH_SEARCH == 0:
                 processes.search()

@@ -91,10 +91,13 @@ impl Worker {
             return Err(format!("worker {id} was given {} of its {} tiles", kernel.tiles(), own.len()));
         }
         kernel.commit(gvt);
+        let mut ledger = FrameLedger::new(assignment.epoch.number, settings.pacing, machine_of_worker.len());
+        (ledger.deep_steps, ledger.awaits_tiles) = (settings.deep_steps(), settings.trial(32));
+        let workers_here = workers_here + usize::from(settings.trial(16));
         Ok(Self {
             id,
             kernel,
-            ledger: FrameLedger::new(assignment.epoch.number, settings.pacing, machine_of_worker.len()),
+            ledger,
             pacer: Pacer::new(&settings, machine_of_worker.chunk_by(PartialEq::eq).count(), gvt, spec.end),
             budget,
             recorder: Recorder::new(machine_of_worker.len()),
