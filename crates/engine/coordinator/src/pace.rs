@@ -74,6 +74,7 @@ pub struct PaceController {
     /// How far GVT has yet to go through work that was executed before the step was last shortened.
     earlier_work: Time,
     guards: bool,
+    wastes: f64,
     keeps_window: bool,
 }
 
@@ -90,7 +91,8 @@ impl PaceController {
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers_per_machine.iter().sum::<u32>().into(),
             tiles: spec.tiles().into(),
-            lead: settings.lead_on(workers_per_machine.len()).into(),
+            lead: (settings.lead_on(workers_per_machine.len()) + 2 * u32::from(settings.trial(128))).into(),
+            wastes: if settings.trial(256) { 1.8 } else { 1.0 },
             recent_waste: 0.0,
             trial: Counters::default(),
             trial_span: 0.0,
@@ -150,7 +152,7 @@ impl PaceController {
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
         let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
         let allowed = allowed.min(sparseness + WASTE_FOR_A_TILE * self.tiles * steps / executed);
-        let factor: f64 = match waste / allowed {
+        let factor: f64 = match waste / allowed / self.wastes {
             excess if excess > 8.0 => 0.5,
             excess if excess > 3.0 => 0.7,
             excess if excess > 1.4 => 0.85,

@@ -50,7 +50,7 @@ impl Pacer {
     pub fn new(settings: &Settings, machines: usize, gvt: Time, end: Time) -> Self {
         Self {
             pacing: settings.pacing,
-            lead: if settings.pacing == Pacing::LockStep { 1 } else { settings.lead_on(machines).into() },
+            lead: if settings.pacing == Pacing::LockStep { 1 } else { Time::from(settings.lead_on(machines)) + 2 * Time::from(settings.trial(128)) },
             end,
             deep_steps: settings.deep_steps(),
             pace: Pace { step: 1, window: 1, slack: 0 },
