@@ -147,6 +147,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [hidden-queues](hidden-queues.md) | How does a study find a queue that hangs on a saving of seconds, or know that it has not? |
 | [sight-through-junctions](sight-through-junctions.md) | How are the hours found when the way round crosses a junction, and what is said of a near tie? |
 | [fans](fans.md) | How do forty million trips search in a minute? |
+| [quick-starts](quick-starts.md) | What does each machine do before a study's run has its first event? |
 | [district-hierarchy](district-hierarchy.md) | How can a hundred machines build one hierarchy? |
 | [hierarchy](hierarchy.md) | What replaces the fans' sweeps, and where should a large study start? |
 | [trees](trees.md) | How do the trips between zones find their routes, with tolls or without? |

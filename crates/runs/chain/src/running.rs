@@ -77,8 +77,7 @@ pub(crate) fn run(
 ) -> anyhow::Result<ChainedRun> {
     let (is_beside_others, share) = (share.is_some(), share.unwrap_or(Share::Even));
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
-    // `verify` keeps to the sequential engine.
-    let (may_spread, mut tries) = (is_beside_others && lock().expected.is_none(), 0);
+    let (may_spread, mut tries) = (lock().may_spread(is_beside_others), 0);
     loop {
         let errand = match lock().prepare(name, scenario.clone(), inputs, share)? {
             Next::Finished(run) => return Ok(run),
@@ -98,6 +97,11 @@ impl<'a> Chain<'a> {
     /// whose tables it reads.
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
         run(&Mutex::new(self), name, &scenario, inputs, None)
+    }
+
+    /// Whether a run in this process may use spare cores. `verify` keeps to the sequential engine, as does a lone run with `--sequential`.
+    fn may_spread(&self, is_beside_others: bool) -> bool {
+        (is_beside_others || self.record.is_small) && self.expected.is_none()
     }
 
     fn prepare(

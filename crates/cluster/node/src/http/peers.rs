@@ -28,6 +28,8 @@ pub(super) const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 const HEAD_START: Duration = Duration::from_millis(300);
 /// Short, since a peer that lost its power does not close its end.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
+/// Each run of a study asks nearly every machine for rows, and asks again if it meets a dead connection.
+const SELECTING_IDLE_LIMIT: Duration = Duration::from_secs(90);
 const LARGEST_BUT_FOR_A_SUBMISSION: usize = 1 << 20;
 const MOST_IDLE_TO_ONE_PEER: usize = 8;
 
@@ -38,22 +40,27 @@ const MOST_IDLE_TO_ONE_PEER: usize = 8;
 pub(super) struct Pools {
     passing_on: Client,
     fetching: Client,
+    selecting: Client,
 }
 
 impl Pools {
     pub(super) fn new(credentials: &Credentials) -> reqwest::Result<Self> {
-        let pool = || {
+        let pool = |idle_limit: Duration| {
             Client::builder()
                 .use_preconfigured_tls(Arc::unwrap_or_clone(credentials.node_client()))
                 .no_proxy()
                 .redirect(reqwest::redirect::Policy::none())
                 .connect_timeout(PATIENCE)
                 .tcp_user_timeout(PATIENCE)
-                .pool_idle_timeout(IDLE_LIMIT)
+                .pool_idle_timeout(idle_limit)
                 .pool_max_idle_per_host(MOST_IDLE_TO_ONE_PEER)
                 .build()
         };
-        Ok(Self { passing_on: pool()?, fetching: pool()? })
+        Ok(Self {
+            passing_on: pool(IDLE_LIMIT)?,
+            fetching: pool(IDLE_LIMIT)?,
+            selecting: pool(SELECTING_IDLE_LIMIT)?,
+        })
     }
 }
 
@@ -180,7 +187,7 @@ impl Api {
     ) -> Option<T> {
         let check = &check;
         let take = |response| async move { check(whole_body(response).await?) };
-        self.take_from_any(agents, &BufferedRequest::get(path)?, HEAD_START, take).await
+        self.take_from_any(&self.pools.fetching, agents, &BufferedRequest::get(path)?, HEAD_START, take).await
     }
 
     /// For a question that needs a body.
@@ -192,7 +199,7 @@ impl Api {
         head_start: Duration,
     ) -> Option<Bytes> {
         let request = BufferedRequest::new(Method::POST, path.parse().ok()?, body);
-        self.take_from_any(agents, &request, head_start, whole_body).await
+        self.take_from_any(&self.pools.selecting, agents, &request, head_start, whole_body).await
     }
 
     /// Gets a piece into the spool, from the first of these agents to send it intact.
@@ -217,11 +224,12 @@ impl Api {
                 move || (PieceId::of_parcel(id.history, id.kind, &piece).ok()? == id).then_some(piece);
             tokio::task::spawn_blocking(check).await.ok()?
         };
-        self.take_from_any(agents, &BufferedRequest::get(path)?, HEAD_START, take).await
+        self.take_from_any(&self.pools.fetching, agents, &BufferedRequest::get(path)?, HEAD_START, take).await
     }
 
     async fn take_from_any<T, Taking: Future<Output = Option<T>>>(
         &self,
+        pool: &Client,
         agents: Vec<Address>,
         request: &BufferedRequest,
         head_start: Duration,
@@ -232,10 +240,8 @@ impl Api {
         let mut asked = futures_util::stream::FuturesUnordered::new();
         loop {
             asked.extend(untried.next().map(|agent| async move {
-                let response = timeout(LONGEST_SILENCE, self.begin(&self.pools.fetching, &agent, request))
-                    .await
-                    .ok()?
-                    .ok()?;
+                let response =
+                    timeout(LONGEST_SILENCE, self.begin(pool, &agent, request)).await.ok()?.ok()?;
                 if response.status() == StatusCode::OK { take(response).await } else { None }
             }));
             if let Ok(answer) = timeout(head_start, asked.next()).await

@@ -15,6 +15,7 @@ use tidewarp_model::Table;
 use tidewarp_rows::{Sheaf, Wanted};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::budget::{Size, Source, Turn};
 use super::{Api, Failure, Shared};
@@ -96,8 +97,11 @@ impl Api {
         {
             return Some(sheaf);
         }
-        // Each holder that is asked has to decode the part, so all machines begin with the same one.
-        let first = (piece.id.hash as usize).checked_rem(agents.len());
+        // Each holder that is asked has to decode the part. That is dearer than to pick out all machines' own rows, but not than to
+        // send every machine the whole.
+        let spread =
+            if matches!(wanted, Wanted::During(_)) { xxh3_64(identity.address.as_bytes()) } else { 0 };
+        let first = ((piece.id.hash as u64 ^ spread) as usize).checked_rem(agents.len());
         agents.rotate_left(first.unwrap_or(0));
         agents
             .extend(identity.hosts.iter().filter(|host| asks_all && !piece.holders.contains(host)).cloned());

@@ -32,6 +32,12 @@ pub(crate) enum Request {
         wanted: Wanted,
         known: usize,
     },
+    /// These rows will be asked for, if the run has that table. There is no answer.
+    Ahead {
+        run: String,
+        table: Table,
+        wanted: Wanted,
+    },
     /// If the answer has no batch, the worker is to make one.
     Shelved(Label),
     /// What it was last told to make. The memory follows, and there is no answer.
@@ -147,6 +153,15 @@ impl RowSource for Inputs {
         Sheaf::read(sheaves, table, &wanted, visit).map_err(|error| error.to_string())
     }
 
+    fn ask_ahead(&self, run: &str, table: &Table, rows: Selection) {
+        if !self.attached.include(run) {
+            let (mut state, wanted) = (self.state(), rows.into());
+            let request = Request::Ahead { run: run.into(), table: table.clone(), wanted };
+            // The next request meets the same error.
+            state.tell_of_tiles().and_then(|()| state.tell(&request)).ok();
+        }
+    }
+
     fn shelved(&self, label: Label, make: &mut dyn FnMut() -> Vec<Bytes>) -> Vec<Bytes> {
         let mut get = || -> Result<_, Lack> {
             let mut state = self.state();
@@ -154,7 +169,7 @@ impl RowSource for Inputs {
                 return Ok(state.take_files(ranges)?.map_for(true)?);
             }
             drop(state);
-            let (files, mut state) = (SharedFiles::share(make())?, self.state());
+            let (files, mut state) = (SharedFiles::share_in_huge_pages(make())?, self.state());
             // It does so before its siblings do, or they would get in each other's way.
             let arrays = files.map_for(true)?;
             state.tell(&Request::Made(files.ranges.clone()))?;

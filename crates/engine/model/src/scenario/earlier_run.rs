@@ -51,6 +51,13 @@ impl EarlierRun {
         self.ask(|source| source.read(&self.name, table, times, &mut within));
     }
 
+    /// Says that a table will soon be read, so that it can be fetched meanwhile: the rows of a tile's LPs, or else
+    /// [all](Self::ALL_ROWS). The run need not have that table.
+    pub fn ask_ahead(&self, table: &Table, tile: Option<&LpSet>) {
+        let rows = tile.map_or(Selection::During(0..Time::MAX), Selection::Of);
+        self.runs.0.as_ref().inspect(|source| source.ask_ahead(&self.name, table, rows));
+    }
+
     /// For a table that an earlier build of the model did not write. It panics as [`Self::read_of`] does.
     pub fn has(&self, table: &Table) -> bool {
         self.ask(|source| source.has(&self.name, table))
@@ -91,6 +98,9 @@ pub trait RowSource: Send + Sync {
         rows: Selection,
         visit: &mut dyn FnMut(&[u64]),
     ) -> Result<(), String>;
+
+    /// See [`EarlierRun::ask_ahead`].
+    fn ask_ahead(&self, _run: &str, _: &Table, _: Selection) {}
 
     /// What `make` gives, or gave under this label before.
     fn shelved(&self, _: Label, make: &mut dyn FnMut() -> Vec<Bytes>) -> Vec<Bytes> {

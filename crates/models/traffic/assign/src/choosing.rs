@@ -73,6 +73,7 @@ impl<N: BaseNetwork, const IS_BARE: bool> Network for Choosing<N, IS_BARE> {
     }
 
     fn ways(&self, lps: &LpSet) -> Vec<WayLink> {
+        self.routed.ask_ahead(lps);
         self.forks().map_or_else(Vec::new, |forks| forks.ways_of_tile(&self.routed.roads, lps))
     }
 

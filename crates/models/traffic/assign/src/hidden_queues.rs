@@ -5,11 +5,12 @@
 //! `journal/hidden-queues.md` has the trials.
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Array, EarlierRun, LpId, Time};
+use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::choice_tables;
 
-use crate::loaded::{Loaded, grouped};
+use crate::loaded::Loaded;
 use crate::router::{ArcId, BIN_MS, Graph, NEVER, Start};
+use crate::sparse::Lists;
 
 /// A link has room to spare if its vehicles use less than this share of its capacity.
 const SATURATED: f64 = 0.95;
@@ -18,8 +19,7 @@ const BRIEF_HOLD_MS: u32 = 30_000;
 
 /// When a loading's exits held up their forks. It is by fork, and then in order of time.
 pub struct FullExits {
-    starts: Array<u32>,
-    bins: Array<FullBin>,
+    bins: Lists<FullBin>,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -64,7 +64,7 @@ pub struct HiddenQueue {
 
 impl FullExits {
     pub fn read(loading: &EarlierRun, graph: &Graph) -> Self {
-        let (starts, bins) = graph.shelf.get("full exits", &[loading], || {
+        let bins = graph.shelf.get("full exits", &[loading], || {
             let ([.., table], mut rows) = (choice_tables(), Vec::new());
             if loading.has(&table) {
                 loading.read(&table, EarlierRun::ALL_ROWS, |row| {
@@ -84,18 +84,17 @@ impl FullExits {
                 }
             }
             rows.sort_by_key(|(_, bin)| bin.end);
-            let (starts, bins) = grouped(graph.intersections() as usize, &rows);
-            (starts.into(), bins.into())
+            Lists::grouped(&rows)
         });
-        Self { starts, bins }
+        Self { bins }
     }
 
     pub fn has_any_at(&self, fork: LpId) -> bool {
-        !self.of(fork).is_empty()
+        self.bins.places.has(fork)
     }
 
     fn of(&self, fork: LpId) -> &[FullBin] {
-        &self.bins[self.starts[fork as usize] as usize..self.starts[fork as usize + 1] as usize]
+        self.bins.of(fork)
     }
 
     fn at(&self, fork: LpId, time: Time) -> impl Iterator<Item = &FullBin> {

@@ -6,6 +6,7 @@ use tidewarp_model::{Array, EarlierRun, LpId};
 
 use crate::loaded::Volumes;
 use crate::router::{ArcId, Graph};
+use crate::sparse::Lists;
 use crate::ways::{LONGEST_WAY, open_exits};
 
 /// From each exit, about so many stretches are tried for one that meets another way.
@@ -25,7 +26,7 @@ pub struct Junctions<'a> {
 
 /// The vehicles of a loading's busy bins.
 pub struct Crossings {
-    on_arcs: Array<u32>,
+    on_arcs: Lists<u32>,
     /// By intersection.
     entering: Array<u32>,
     all: u64,
@@ -46,14 +47,13 @@ struct Stretch {
 impl Crossings {
     pub fn read(graph: &Graph, loading: &EarlierRun) -> Self {
         let (on_arcs, entering, all): (_, _, Array<u64>) = graph.shelf.get("crossings", &[loading], || {
-            let (volumes, arcs) = (Volumes::read(loading, graph), 0..graph.arcs() as ArcId);
-            let on_arcs = Vec::from_iter(arcs.clone().map(|arc| volumes.of(arc).total()));
+            let on_arcs = Volumes::read(loading, graph).totals();
             let mut entering = vec![0; graph.intersections() as usize];
-            for (arc, &vehicles) in arcs.zip(&on_arcs).filter(|(_, vehicles)| **vehicles > 0) {
-                entering[graph.arc(arc).to as usize] += vehicles;
+            for (arc, vehicles) in on_arcs.iter() {
+                entering[graph.arc(arc).to as usize] += vehicles[0];
             }
             let all = vec![entering.iter().copied().map(u64::from).sum()];
-            (on_arcs.into(), entering.into(), all.into())
+            (on_arcs, entering.into(), all.into())
         });
         Self { on_arcs, entering, all: all[0] }
     }
@@ -67,7 +67,7 @@ impl Junctions<'_> {
 
     /// Whether the later of two links in a row has much traffic from elsewhere. A fork's clock for it is then partly a guess.
     pub fn many_join(&self, arc: ArcId, onward: ArcId) -> bool {
-        let [coming, going] = [arc, onward].map(|arc| self.crossings.on_arcs[arc as usize]);
+        let [coming, going] = [arc, onward].map(|arc| *self.crossings.on_arcs.of(arc).first().unwrap_or(&0));
         let others = self.crossings.entering[self.graph.arc(arc).to as usize] - coming;
         others.min(going.abs_diff(coming)) > coming / FEW_PART
     }

@@ -155,6 +155,11 @@ impl Plans {
         [Table::new("plans", &plans), Table::new("long_routes", &[("trip", U32), ("word", U64)])]
     }
 
+    /// Has them fetched for the tile with these LPs, and for its machine's others.
+    pub(crate) fn ask_ahead(run: &EarlierRun, origins: &LpSet) {
+        Self::tables().iter().for_each(|table| run.ask_ahead(table, Some(origins)));
+    }
+
     pub fn read(run: &EarlierRun, origins: impl Into<LpSet>) -> Self {
         let origins = origins.into();
         let long_routes = LongRoutes::of(|table, visit| run.read_of(table, &origins, visit));

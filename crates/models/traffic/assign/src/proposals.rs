@@ -81,6 +81,10 @@ impl Filed {
         Self::of(replanning, 0, |table, visit| replanning.read_of(table, makers, visit))
     }
 
+    pub fn ask_ahead_for_witnesses(replanning: &EarlierRun) {
+        [false, true].map(proposal_tables).iter().for_each(|[_, table]| replanning.ask_ahead(table, None));
+    }
+
     pub fn read_witnesses(replanning: &EarlierRun) -> Self {
         Self::of(replanning, 1, |table, visit| replanning.read(table, EarlierRun::ALL_ROWS, visit))
     }

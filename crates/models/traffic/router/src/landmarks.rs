@@ -3,7 +3,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
-use tidewarp_model::{Array, Arrays, LpId};
+use tidewarp_model::{Array, Arrays, LpId, prefetch};
 
 use crate::roadmap::{NEVER, Roadmap};
 
@@ -107,6 +107,9 @@ impl Adjacency {
         while bucket < buckets.len() {
             let open = std::mem::take(&mut buckets[bucket]);
             bucket += usize::from(open.is_empty());
+            open.iter().for_each(|&(_, at)| {
+                prefetch(self.links.as_ptr().wrapping_add(self.starts[at as usize] as usize))
+            });
             for (time, at) in open.into_iter().map(|(time, at)| (time, at as usize)) {
                 if time > times[at] {
                     continue;
@@ -115,6 +118,7 @@ impl Adjacency {
                     let arrival = i32::saturating_add_unsigned(time, empty_ms);
                     if arrival < times[next as usize] {
                         times[next as usize] = arrival;
+                        prefetch(&self.starts[next as usize]);
                         let later = (arrival / BUCKET_MS) as usize;
                         buckets.resize_with(buckets.len().max(later + 1), Vec::new);
                         buckets[later].push((arrival, next));

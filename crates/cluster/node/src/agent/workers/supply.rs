@@ -3,7 +3,7 @@
 //! The first to ask for a tile's rows has those of all the machine's tiles fetched. Holders send only the rows that are asked
 //! for, so the cluster as a whole moves each row once.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::AsFd;
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use roaring::RoaringBitmap;
 use tidewarp_checkpoint::{Manifest, RunId};
 use tidewarp_messages::timing::VIGIL;
@@ -21,7 +21,7 @@ use tidewarp_rows::{RowsError, Sheaf, Wanted};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::runtime::Handle as Runtime;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OnceCell, OwnedMutexGuard};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::shelf::{Item, Shelf, Stock};
@@ -30,7 +30,7 @@ use crate::transport::framing::{self, LARGEST_FRAME};
 use crate::transport::shared_files::{Draft, SharedFiles};
 use crate::worker::inputs::{Answer, Lack, Request};
 
-const PARTS_AT_ONCE: usize = 6;
+const PARTS_AT_ONCE: usize = 16;
 /// A worker that takes longer than this to make its arrays is held to the worker timeout again.
 const LONGEST_MAKING: Duration = Duration::from_secs(600);
 
@@ -51,7 +51,7 @@ pub(super) struct Supply {
     archive: Arc<dyn Archive>,
     shelf: Shelf,
     runtime: Runtime,
-    manifests: tokio::sync::Mutex<HashMap<RunId, Arc<Manifest>>>,
+    manifests: Mutex<HashMap<RunId, Arc<OnceCell<Arc<Manifest>>>>>,
     notes: Mutex<Notes>,
 }
 
@@ -103,7 +103,7 @@ impl Supply {
         is_awaiting_rows || is_making || awaits_another_run || self.has_just_served(worker)
     }
 
-    async fn serve(&self, worker: WorkerId, mut socket: UnixStream) -> io::Result<()> {
+    async fn serve(self: &Arc<Self>, worker: WorkerId, mut socket: UnixStream) -> io::Result<()> {
         // Making one thing may need another. If the worker ends meanwhile, a sibling that waits takes its place.
         let mut making: Vec<(Instant, OwnedMutexGuard<Stock>)> = Vec::new();
         let mut errand = Errand::default();
@@ -120,11 +120,19 @@ impl Supply {
                     self.notes().lps |= lps;
                     continue;
                 }
+                Request::Ahead { run, table, wanted } => {
+                    let supply = self.clone();
+                    // Whoever needs the rows meets any error again.
+                    tokio::spawn(async move { supply.rows(&run, &table, wanted).await.ok() });
+                    continue;
+                }
                 Request::Made(ranges) => {
                     let [memory] =
                         socket.async_io(Interest::READABLE, || descriptors::receive(&socket)).await?;
-                    let (_, mut stock) = making.pop().ok_or(io::ErrorKind::InvalidData)?;
-                    stock.batches.push(Arc::new((RoaringBitmap::new(), SharedFiles { memory, ranges })));
+                    let (since, mut stock) = making.pop().ok_or(io::ErrorKind::InvalidData)?;
+                    let files = SharedFiles { memory, ranges };
+                    tracing::debug!(worker, bytes = files.bytes(), took = ?since.elapsed(), "arrays have been made");
+                    stock.batches.push(Arc::new((RoaringBitmap::new(), files)));
                     continue;
                 }
                 Request::Shelved(label) => {
@@ -158,11 +166,14 @@ impl Supply {
     /// It is asked for in each epoch, so a run whose input has been deleted stops, whatever the shelf holds.
     async fn manifest(&self, run: &str) -> Result<Arc<Manifest>, Lack> {
         let run = run.parse().map_err(|_| Lack::Other("that is not the id of a run".into()))?;
-        let mut manifests = self.manifests.lock().await;
-        if let Some(manifest) = manifests.get(&run) {
-            return Ok(manifest.clone());
-        }
-        self.archive.manifest(run).await.inspect(|manifest| drop(manifests.insert(run, manifest.clone())))
+        let known = self
+            .manifests
+            .lock()
+            .expect("nothing panics while holding the lock")
+            .entry(run)
+            .or_default()
+            .clone();
+        known.get_or_try_init(|| self.archive.manifest(run)).await.cloned()
     }
 
     async fn rows(&self, run: &str, table: &Table, wanted: Wanted) -> Result<Batches, Lack> {
@@ -204,18 +215,24 @@ impl Supply {
         // Machines that all began with the same part would all wait for its holders.
         let first = RandomState::new().hash_one(()) as usize % parts.len().max(1);
         parts.rotate_left(first);
-        let select = |part| self.archive.select(manifest.clone(), [table, part], wanted);
+        let select = |&part: &usize| {
+            self.archive.select(manifest.clone(), [table, part], wanted).map(move |it| (part, it))
+        };
+        // A slow holder keeps no other part from being asked for.
         let mut sheaves =
-            stream::iter(Vec::from_iter(parts.iter().copied().map(select))).buffered(PARTS_AT_ONCE);
-        let mut draft = Draft::new()?;
-        for &part in &parts {
-            let bytes = sheaves.next().await.expect("there is one for each part")?;
+            stream::iter(Vec::from_iter(parts.iter().map(select))).buffer_unordered(PARTS_AT_ONCE);
+        let (mut draft, mut arrivals, began) = (Draft::new()?, Vec::new(), Instant::now());
+        while let Some((part, bytes)) = sheaves.next().await {
+            let bytes = bytes?;
             let sheaf = Sheaf::open(&manifest.spec.tables[table], bytes.clone()).map_err(io::Error::other)?;
             stock.extents.insert(part, sheaf.extent());
             draft.add(&bytes)?;
+            arrivals.push(part);
         }
         let mut files = draft.seal()?;
-        files.ranges.rotate_right(first);
+        files.ranges = BTreeMap::from_iter(arrivals.into_iter().zip(files.ranges)).into_values().collect();
+        let (table, bytes, took) = (&manifest.spec.tables[table].name, files.bytes(), began.elapsed());
+        tracing::debug!(table, parts = parts.len(), bytes, ?took, "rows have been fetched");
         Ok(files)
     }
 

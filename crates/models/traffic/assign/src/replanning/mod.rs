@@ -216,6 +216,14 @@ impl<N: BaseNetwork> Model for Replanning<N> {
     }
 
     fn constants(&self, lps: &LpSet) -> Tile {
+        if self.router.get().is_none() {
+            let [_, blocked, turns, _] = choice_tables();
+            Loaded::ask_ahead(&self.loading);
+            self.loading.ask_ahead(&blocked, None);
+            self.loading.ask_ahead(&turns, Some(lps));
+            self.plans.ask_ahead(&refused_table(), Some(lps));
+            Plans::ask_ahead(&self.plans, lps);
+        }
         self.contracted.load(&self.router().0.router.graph);
         self.replay.get_or_init(|| Replay::read(&self.roads));
         self.groves.get_or_init(|| self.read_groves());
