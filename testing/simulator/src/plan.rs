@@ -25,6 +25,8 @@ pub const FIRST_SEED_OF_DRAINS: u64 = 1_000_000_000_001;
 pub const FIRST_SEED_OF_CLOCKS: u64 = 2_000_000_000_001;
 /// From this one on, another plan in three has commands that are held up.
 pub const FIRST_SEED_OF_HELD_UP_COMMANDS: u64 = 3_000_000_000_001;
+/// From this one on, several runs each have a small part of a cluster, and so enrol only a few of its machines.
+pub const FIRST_SEED_OF_SMALL_RUNS: u64 = 9_000_000_000_001;
 
 /// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
 const MOST_LOCK_STEPS: u64 = 100;
@@ -284,7 +286,19 @@ impl Plan {
         if seed >= FIRST_SEED_OF_HELD_UP_COMMANDS && seed % 3 == 1 {
             plan.hold_up_commands(&mut Rng::new(seed.rotate_left(32) ^ 5));
         }
+        if seed >= FIRST_SEED_OF_SMALL_RUNS {
+            plan.make_runs_small(&mut Rng::new(seed.rotate_left(32) ^ 9));
+        }
         plan
+    }
+
+    fn make_runs_small(&mut self, rng: &mut Rng) {
+        self.cluster.machines = rng.within(16..=22) as usize;
+        (self.earlier_runs, self.runs_ahead) = (self.earlier_runs.min(2), rng.within(0..=5));
+        let machines = rng.pick(&[None, Some(1), Some(1), Some(2)]);
+        (self.settings.machines, self.settings.runs_at_once) =
+            (machines, machines.map(|_| rng.pick(&[2, 8])));
+        self.settings.workers = machines.filter(|_| rng.one_in(2));
     }
 
     /// Commands to other runs, differing copies, a long patience, two agents of another build, or a full register.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_api::{CLUSTER_HEADER, ErrorBody};
 use tidewarp_checkpoint::{Address, PieceRef};
 use tidewarp_credentials::{ClientCredentials, Token};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
@@ -39,6 +39,8 @@ const SUSPICION: Duration = Duration::from_secs(10);
 const NOTABLE_DELAY: Duration = Duration::from_secs(3);
 /// A longer body may take a slow link more time than an agent has to answer.
 const LONG_BODY_BYTES: usize = 16 << 10;
+/// At once. The coordinator would refuse many more, and each would then be sent to it again and again.
+const MOST_SUBMISSIONS: usize = 16;
 const FAILURES_SHOWN: usize = 8;
 /// Any one of them leads to the rest.
 const MOST_HOSTS_KEPT: usize = 5;
@@ -74,6 +76,12 @@ struct Shared {
     /// Of all pieces that are being fetched, since they share the link.
     downloads: Headway,
     window: Window,
+    /// When the cluster last carried out a command or published a manifest. A question is not given up while it does.
+    progress: Headway,
+    /// See [`MOST_SUBMISSIONS`].
+    submissions: Semaphore,
+    /// It is shared by those that wait for manifests, and so counts them.
+    watchers: Arc<()>,
     /// The launcher of a local run keeps this locked for as long as it keeps the agents' ports.
     launch_lock: OnceLock<File>,
 }
@@ -144,6 +152,9 @@ impl Agents {
             hosts: OnceCell::new(),
             downloads: Headway::default(),
             window: Window::new(),
+            progress: Headway::default(),
+            submissions: Semaphore::new(MOST_SUBMISSIONS),
+            watchers: Arc::default(),
             launch_lock: OnceLock::new(),
         })))
     }
@@ -205,6 +216,19 @@ impl Agents {
 
     pub(crate) fn known(&self) -> Vec<Address> {
         self.roster().known.clone()
+    }
+
+    pub(crate) fn note_progress(&self) {
+        self.0.progress.note();
+    }
+
+    pub(crate) async fn turn_to_submit(&self) -> SemaphorePermit<'_> {
+        self.0.submissions.acquire().await.expect("it is never closed")
+    }
+
+    /// Its count of references is one more than the number of watchers.
+    pub(crate) fn count_watcher(&self) -> Arc<()> {
+        self.0.watchers.clone()
     }
 
     /// Waits until the link has room for the question, if that is a download.
@@ -304,6 +328,10 @@ impl Agents {
             // Time for which this process was itself paused is not held against the cluster.
             waited += began.elapsed().min(hedge + STALL_LIMIT);
             hedge = HEDGE;
+            // The cluster is only busy, and to ask every agent would make it more so.
+            if patience == self.0.patience && self.0.progress.latest_since(began) > began {
+                (hedge, waited) = (HEDGE * (1 << attempts.len().min(4)), waited.min(NOTABLE_DELAY));
+            }
             if patience == self.0.patience
                 && waited > question.needs + NOTABLE_DELAY
                 && !replace(&mut has_told, true)

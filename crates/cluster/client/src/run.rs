@@ -1,5 +1,6 @@
 //! The requests that a client makes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,9 @@ use crate::{Agents, Error};
 
 /// How long an agent holds a request for a newer manifest. Short, since it delays noticing a frozen agent.
 const LONG_POLL: Duration = Duration::from_millis(500);
+/// With many runs it is longer, so that they make no more requests than a few would.
+const LONG_POLL_FOR_EACH: Duration = Duration::from_millis(15);
+const LONGEST_POLL: Duration = Duration::from_secs(5);
 /// For what is only watched, and can be asked for again later.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
 const COMMAND_NEEDS: Duration = Duration::from_secs(1);
@@ -102,6 +106,7 @@ impl Run {
         lineage: Lineage,
     ) -> Result<(), Error> {
         let body = SUBMISSION.encode(&Submission { scenario: scenario.clone(), settings: settings.clone() });
+        let _turn = self.agents.turn_to_submit().await;
         self.command(
             Method::PUT,
             &format!("?lineage={lineage}&default_copies={leaves_copies}"),
@@ -175,11 +180,15 @@ impl Run {
 
     /// Waits until another manifest is published, or the run no longer runs.
     pub async fn manifest_after(&self, seen: CheckpointId) -> Result<Manifest, Error> {
-        let path = format!("/manifest?after={seen}&wait_ms={}", LONG_POLL.as_millis());
-        let question = Question { needs: LONG_POLL, ..self.get(&path) };
+        let watchers = self.agents.count_watcher();
         loop {
+            let needs =
+                (LONG_POLL_FOR_EACH * Arc::strong_count(&watchers) as u32).clamp(LONG_POLL, LONGEST_POLL);
+            let path = format!("/manifest?after={seen}&wait_ms={}", needs.as_millis());
+            let question = Question { needs, ..self.get(&path) };
             let answer = self.agents.ask(&question, self.agents.patience()).await?;
             if !answer.is_empty() {
+                self.agents.note_progress();
                 return self.read_manifest(&answer);
             }
         }
@@ -251,7 +260,7 @@ impl Run {
     ) -> Result<(), Error> {
         let question =
             Question { method, body: Some((content_type, body)), needs: COMMAND_NEEDS, ..self.get(path) };
-        self.agents.ask(&question, self.agents.patience()).await.map(drop)
+        self.agents.ask(&question, self.agents.patience()).await.map(|_| self.agents.note_progress())
     }
 
     fn read_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {

@@ -34,6 +34,7 @@ mod vigil;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use answers::RunList;
@@ -87,7 +88,7 @@ pub enum AgentInput {
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
     Leftovers {
         scenarios: Vec<HistoryId>,
-        record: Box<Record>,
+        record: Arc<Record>,
     },
     Message {
         from: Address,
@@ -301,11 +302,7 @@ impl Agent {
                     coordinator.link_broke(&peer);
                 }
             }
-            AgentInput::PeerEnded { peer, incarnation } => {
-                if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.note_end_of(now, &peer, incarnation);
-                }
-            }
+            AgentInput::PeerEnded { peer, incarnation } => self.election.note_end_of(now, &peer, incarnation),
             AgentInput::Notice { epoch, worker, notice } => {
                 if let Some(member) = member_in(&mut self.members, epoch) {
                     member.hear_worker(now, worker, notice, outbox);
@@ -485,6 +482,7 @@ impl Agent {
             memory_bytes: self.config.memory_bytes,
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
+            is_apart: self.members.values().filter_map(Member::is_on_one_machine).min() == Some(true),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
             draining: self.draining(),

@@ -112,6 +112,11 @@ impl LocalWorkers {
         self.workers.len()
     }
 
+    /// Of all the epoch's workers, wherever they are.
+    pub fn are_on_one_machine(&self) -> bool {
+        self.machines.iter().filter(|&&(_, workers)| workers > 0).count() == 1
+    }
+
     pub fn note_on_disk(&mut self, piece: PieceId, outbox: &mut Outbox) {
         if piece == self.work.scenario && matches!(self.scenario, ScenarioStep::NotOnDisk) {
             self.scenario = ScenarioStep::Loading;

@@ -111,6 +111,11 @@ impl Member {
         self.local_workers.is_some()
     }
 
+    /// Whether all the epoch's workers are, if it has any and this is a member.
+    pub fn is_on_one_machine(&self) -> Option<bool> {
+        self.local_workers.as_ref().map(LocalWorkers::are_on_one_machine)
+    }
+
     pub fn is_at_work(&self) -> bool {
         self.has_workers() && matches!(self.state, State::Active)
     }

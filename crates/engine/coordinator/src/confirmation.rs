@@ -3,6 +3,7 @@
 //! The record alone is not enough, since it may be lost. A machine counts only once its copy of the catalog has reached
 //! a revision that was made after the command, so no heartbeat that the network has held back can pass for a receipt.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_catalog::Item;
@@ -22,6 +23,8 @@ pub struct Confirmation {
     kind: Kind,
     revision: u64,
     deadline: Duration,
+    /// Enough machines that have the run's manifest, if that must be shown too.
+    keepers: Vec<Address>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,10 +41,12 @@ impl Coordinator {
     }
 
     pub(super) fn await_disks(&mut self, now: Duration, request: u64, run: RunId, kind: Kind) {
+        let members = self.jobs.get(&run).and_then(|job| job.stage.members()).map(|it| &it.tree.members[..]);
+        let keepers = members.unwrap_or_default().iter().take(self.copies_of(run)).cloned().collect();
         // Only a receipt that is made from now on counts.
         self.record.change();
         let (revision, deadline) = (self.record.revision, now + timing::CONFIRMATION);
-        self.confirmations.push(Confirmation { request, run, kind, revision, deadline });
+        self.confirmations.push(Confirmation { request, run, kind, revision, deadline, keepers });
     }
 
     /// For the commands that wait for this run's job, once the record shows that they are carried out.
@@ -67,13 +72,22 @@ impl Coordinator {
             .confirmations
             .iter()
             .filter(|it| (before + 1..=self.replication.recorded).contains(&it.revision));
+        let mut keepers = BTreeSet::from_iter(due.clone().flat_map(|it| &it.keepers).cloned());
         let Some(copies) = due.map(|it| it.run).chain(changed).map(|run| self.copies_of(run)).max() else {
             return;
         };
         let fit = self.roster.alive().into_iter().filter(|(_, it)| it.can_keep_copies());
         let asked: Vec<Address> =
             fit.map(|(machine, _)| machine.clone()).take(copies + SPARE_RECEIPTS).collect();
-        asked.iter().for_each(|machine| self.send_heartbeat(machine, &[], None, outbox));
+        keepers.retain(|it| !asked.contains(it));
+        self.asked_for_receipts.clone_from(&asked);
+        asked.iter().chain(&keepers).for_each(|machine| self.send_heartbeat(machine, &[], None, outbox));
+    }
+
+    /// Whether a client waits for this machine's next receipt. If all sent one for each change, they would never fall silent.
+    pub(super) fn awaits_receipt_from(&self, machine: &Address) -> bool {
+        let is_asked = self.asked_for_receipts.contains(machine);
+        self.confirmations.iter().any(|it| is_asked || it.keepers.contains(machine))
     }
 
     pub(super) fn answer_confirmations(&mut self, now: Duration) {

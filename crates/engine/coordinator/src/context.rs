@@ -50,7 +50,9 @@ pub enum JobEvent {
     Searched(Search),
     /// The coordinator is about to build the run's model and start it.
     Attempt,
-    /// The run has workers on these machines.
+    /// The run has got going on other machines, and so can no longer harm the coordinator's.
+    Cleared,
+    /// The run has workers on these machines, or is about to.
     Started {
         demand: Demand,
         settings: Settings,

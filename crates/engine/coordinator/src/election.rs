@@ -43,6 +43,8 @@ pub struct Election {
     next_reclaim: Duration,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
     patience: Option<Duration>,
+    /// See [`timing::stake`].
+    stake: Duration,
     pub interval: timing::HeartbeatInterval,
     /// Whether its machine is too sick to coordinate well.
     is_feeble: bool,
@@ -118,6 +120,7 @@ impl Election {
             next_hail: None,
             next_reclaim: Duration::ZERO,
             patience: None,
+            stake: Duration::ZERO,
             interval: Default::default(),
             is_feeble: false,
             is_draining: false,
@@ -136,8 +139,8 @@ impl Election {
     }
 
     pub fn is_led(&self, now: Duration) -> bool {
-        let has_heard =
-            self.leader.is_some() && self.led_at.is_some_and(|then| now < then + timing::LEADERLESS);
+        let has_heard = self.leader.is_some()
+            && self.led_at.is_some_and(|then| now < then + timing::LEADERLESS + self.stake);
         has_heard || self.coordinator().is_some()
     }
 
@@ -173,6 +176,15 @@ impl Election {
         if self.coordinator().is_none() {
             (self.bequest, self.next_request) = (Some((from.clone(), term)), now);
             self.tick(now, outbox);
+        }
+    }
+
+    /// The process is known to have ended, so there is nothing to wait for.
+    pub fn note_end_of(&mut self, now: Duration, peer: &Address, incarnation: u64) {
+        if let Some(coordinator) = self.coordinator_mut() {
+            coordinator.note_end_of(now, peer, incarnation);
+        } else if self.leader.as_ref() == Some(peer) && self.incumbent.incarnation == incarnation {
+            self.stake = Duration::ZERO;
         }
     }
 
@@ -271,7 +283,9 @@ impl Election {
             (self.leader, self.term, self.led_at) = (Some(from.clone()), term, Some(now));
             self.incumbent.hear(now, from, heartbeat.incarnation);
             self.role = Role::Follower { heard_at: Some(now) };
-            (self.patience, self.deferring_since) = (heartbeat.patience, None);
+            self.stake = timing::stake(heartbeat.live_epochs.len());
+            (self.patience, self.deferring_since) =
+                (heartbeat.patience.filter(|_| self.stake.is_zero()), None);
         }
         is_credible
     }
@@ -322,7 +336,7 @@ impl Election {
     fn is_suspicious(&self, now: Duration) -> bool {
         match self.role {
             Role::Follower { heard_at } => heard_at.is_none_or(|then| {
-                now >= then + self.interval.stretch(timing::leader_silence(self.patience))
+                now >= then + self.interval.stretch(timing::leader_silence(self.patience)) + self.stake
             }),
             Role::Challenger { .. } | Role::Barred(_) => true,
             Role::Leader(_) => false,

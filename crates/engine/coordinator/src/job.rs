@@ -12,8 +12,7 @@ use super::confirmation::Kind;
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::outlook::Outlook;
-use super::placement::Needs;
-use super::placement::{Shunned, Suspects};
+use super::placement::{self, Invitation, Needs, Shunned, Suspects};
 use super::planning::Plan;
 use super::queue::{ALL_MACHINES, Offer, Pool};
 use super::recovery::{Goal, Launch, Model, plan_epoch};
@@ -30,6 +29,9 @@ const MOST_EXCUSES: usize = 32;
 
 /// By then a run has shunned a machine that alone lacks the memory.
 const FAILURES_IN_A_CROWD: u32 = 3;
+
+/// By then the fault may be one that only a probe of every machine can find.
+const FAILURES_AMONG_FEW: u32 = 2;
 
 /// A command that has met with so many failures keeps no other waiting.
 const FAILURES_OF_A_STUCK_COMMAND: u32 = 3;
@@ -92,6 +94,9 @@ pub struct Job {
     /// As for machines, so for allotments: the last one, and the least that may have the memory.
     allotment_tried: u32,
     least_allotment: u32,
+    /// Whether its last epoch asked only a few machines, and whether the next must ask all.
+    has_asked_few: bool,
+    must_ask_all: bool,
 }
 
 /// Since the run last saved a checkpoint.
@@ -162,6 +167,8 @@ impl Job {
             had_idle_machines: false,
             allotment_tried: ALL_MACHINES,
             least_allotment: 0,
+            has_asked_few: false,
+            must_ask_all: false,
         }
     }
 
@@ -281,10 +288,19 @@ impl Job {
             self.stage = Stage::Waiting { until };
         }
         self.suspects.note_health(context.roster);
-        let result = self.step(context);
+        let result = if self.choose_whom_to_ask(context) { self.step(context) } else { Ok(()) };
         self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
         self.last_epoch = self.stage.epoch().or(self.last_epoch);
         let Err(end) = result else { return };
+        let is_at_work = matches!(self.stage, Stage::Active(_));
+        self.must_ask_all = !is_at_work || !matches!(end, EpochEnd::Failure(_));
+        // What a few machines lack, the others may have.
+        if std::mem::take(&mut self.has_asked_few)
+            && !is_at_work
+            && matches!(end, EpochEnd::Shortage(_) | EpochEnd::Fatal(_))
+        {
+            return self.stage = Stage::Waiting { until: context.now };
+        }
         context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());
         if self.is_crowded_out(context) {
             context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
@@ -296,6 +312,73 @@ impl Job {
             Ok(rest) => self.stage = Stage::Waiting { until: context.now + rest },
             Err(reason) => self.give_up(reason.abridged(), context),
         }
+    }
+
+    /// Says whether the job can go on now.
+    fn choose_whom_to_ask(&mut self, context: &mut JobContext) -> bool {
+        let Stage::Recovering(recovery) = &self.stage else { return true };
+        if !recovery.is_ready_to_enrol(context) {
+            return true;
+        }
+        // By now the attempt is in the record too.
+        self.model.build_early(recovery.epoch, context);
+        let (may_ask_few, is_overtaken) = (self.may_ask_few(context), recovery.is_overtaken(context));
+        let is_sizing = may_ask_few && self.is_submission() && self.model.is_being_built();
+        if is_overtaken && !is_sizing {
+            self.stage = Stage::Waiting { until: self.setbacks.since };
+            return false;
+        }
+        let invitation = if may_ask_few && !is_sizing { self.invite(context) } else { None };
+        self.has_asked_few = invitation.is_some();
+        match &mut self.stage {
+            Stage::Recovering(recovery) if is_sizing => recovery.await_size(),
+            Stage::Recovering(recovery) => recovery.invitation = invitation,
+            _ => {}
+        }
+        !is_sizing
+    }
+
+    /// Whether all has gone well enough for the record and the heartbeats to tell where the run is, and it may be a small one.
+    fn may_ask_few(&self, context: &JobContext) -> bool {
+        let is_plain = match (&self.intent, context.record.entry(self.run())) {
+            (Intent::Submit { settings, .. }, None) if !self.may_be_saved => {
+                let is_alone = context.record.unfinished().next().is_none()
+                    && context.record.attempts.iter().all(|it| it.run == self.run());
+                let least = settings.machines.unwrap_or(if is_alone { ALL_MACHINES } else { 1 });
+                placement::is_on_few(least, settings.copies, context)
+            }
+            (Intent::Continue, Some(entry)) => entry.standing == Standing::Current,
+            _ => false,
+        };
+        is_plain
+            && !self.must_ask_all
+            && self.setbacks.failures <= FAILURES_AMONG_FEW
+            && self.machines_too_few == 0
+    }
+
+    /// Takes the run's turn if that has come, so that the next run finds its machines taken.
+    fn invite(&self, context: &mut JobContext) -> Option<Invitation> {
+        let (run, entry, pool) = (self.run(), context.record.entry(self.run()), Pool::of(context.roster));
+        let settings = self.settings.clone().or_else(|| entry?.settings())?;
+        let demand =
+            entry.map(|it| it.demand).or_else(|| Some(Demand::of(&self.model.info()?.spec, &settings)))?;
+        let allotment = turn(run, demand, &settings, ALL_MACHINES, &pool, context);
+        let allotment =
+            allotment.map(|it| demand.runs_at_once.map_or(it.max(self.least_allotment), |_| ALL_MACHINES));
+        let wanted = allotment.map_or(0, |it| settings.machines.unwrap_or(it));
+        if !placement::is_on_few(wanted, settings.copies, context) {
+            return None;
+        }
+        let invitation =
+            placement::invite((run, demand, &settings), wanted as usize, self.needs(context), context)?;
+        let machines = invitation.working.clone();
+        context.events.extend(allotment.map(|_| JobEvent::Started {
+            demand,
+            settings,
+            allotment: wanted,
+            machines,
+        }));
+        Some(invitation)
     }
 
     fn step(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
@@ -313,10 +396,6 @@ impl Job {
                 }
             }
             Stage::Recovering(recovery) => {
-                // By then the attempt is in the record too.
-                if context.recorded.epoch >= recovery.epoch {
-                    self.model.build_early(recovery.epoch, context);
-                }
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
                 let entry = context.record.entry(self.history.run);
                 self.settings = self.settings.take().or_else(|| findings.settings(entry));
@@ -350,10 +429,9 @@ impl Job {
                         return Ok(());
                     }
                     let planned = findings.machines_planned();
-                    let allotment = context.queue.allotment_of(run, planned, &pool).or_else(|| {
-                        let offer = context.queue.offer(run, demand, &settings, context.record, &pool);
-                        if let Offer::Allotment(allotment) = offer { Some(allotment) } else { None }
-                    });
+                    let is_to_wait = findings.invitation.as_ref().is_some_and(|it| it.working.is_empty());
+                    let allotment =
+                        turn(run, demand, &settings, planned, &pool, context).filter(|_| !is_to_wait);
                     self.allotment_tried = match (allotment, demand.runs_at_once) {
                         (Some(allotment), None) => allotment.max(self.least_allotment),
                         _ => ALL_MACHINES,
@@ -372,7 +450,7 @@ impl Job {
                 };
                 let is_resumed = matches!(self.intent, Intent::Resume { .. });
 
-                (self.machines_tried, self.had_idle_machines) = (findings.working(), false);
+                (self.machines_tried, self.had_idle_machines) = (findings.able_to_work(), false);
                 self.planned_at = context.now;
                 let resumed_with = self.intent.settings().filter(|_| is_resumed);
                 let plan = match plan_epoch(findings, base, launch, resumed_with, context) {
@@ -396,6 +474,8 @@ impl Job {
                         Intent::Submit { .. }
                     );
                     self.model.note_saved();
+                    let is_elsewhere = !epoch.members.is_working(&context.record.coordinator);
+                    context.events.extend((self.has_asked_few && is_elsewhere).then_some(JobEvent::Cleared));
                     context.events.push(JobEvent::Opened(if was_new {
                         Kind::Submission
                     } else {
@@ -591,6 +671,21 @@ impl Job {
             reason => self.refusal(reason, context.record),
         }));
     }
+}
+
+/// The allotment of a run that has started, or may. `planned` is what its manifest says.
+fn turn(
+    run: RunId,
+    demand: Demand,
+    settings: &Settings,
+    planned: u32,
+    pool: &Pool,
+    context: &JobContext,
+) -> Option<u32> {
+    context.queue.allotment_of(run, planned, pool).or_else(|| {
+        let offer = context.queue.offer(run, demand, settings, context.record, pool);
+        if let Offer::Allotment(allotment) = offer { Some(allotment) } else { None }
+    })
 }
 
 /// For when no manifest is at hand. The roster remembers those of the machines that have gone.

@@ -118,6 +118,8 @@ pub struct Coordinator {
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
+    /// The machines that were last asked for receipts, whichever the runs.
+    asked_for_receipts: Vec<Address>,
     /// The hosts that run etcd's members. An operator's etcd has none.
     voters: Vec<Address>,
     replication: Replication,
@@ -168,6 +170,7 @@ impl Coordinator {
             next_look_at_groups: now,
             requests: Vec::new(),
             confirmations: Vec::new(),
+            asked_for_receipts: Vec::new(),
             voters: Vec::new(),
             answers: Vec::new(),
             succession: succession::Succession::default(),
@@ -300,6 +303,7 @@ impl Coordinator {
     }
 
     pub fn note_load(&mut self, cpu_ns: u64) {
+        self.succession.note_load(cpu_ns);
         let messages = std::mem::take(&mut self.messages);
         for &run in self.jobs.keys() {
             self.telemetry.entry(run).or_default().note_load(cpu_ns, messages);
@@ -592,6 +596,7 @@ impl Coordinator {
             JobEvent::FoundPieces => self.repairs.note_pieces_found(run),
             JobEvent::Searched(search) => self.repairs.note_search(run, search),
             JobEvent::Attempt => attempts::note(&mut self.record, run),
+            JobEvent::Cleared => attempts::forget(&mut self.record, run),
             JobEvent::Started { demand, settings, allotment, machines } => {
                 self.queue.start(run, demand, &settings, Some(allotment), machines)
             }

@@ -255,6 +255,8 @@ impl Members {
             self.wanted.clear();
         }
         context.outlook.crew.extend(self.wanted.iter().cloned());
+        let is_fit = |it: &&Address| self.is_standby(it, context) && context.ailment_of(it).is_none();
+        let lacks_standbys = self.standbys.keys().filter(is_fit).nth(placement::SPARE_COPIES - 1).is_none();
         for (machine, heartbeat) in context.roster.alive() {
             let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
             let is_new = saved.is_some() && !is_member && !self.is_standby(machine, context);
@@ -274,7 +276,8 @@ impl Members {
             if self.wanted.contains(machine) && rank >= Some(self.working) {
                 self.change = Some(EpochEnd::Join(machine.clone()));
             }
-            let may_stand_by = is_new && heartbeat.is_fit() && self.working >= self.needs.most_working;
+            let may_stand_by =
+                lacks_standbys && is_new && heartbeat.is_fit() && self.working >= self.needs.most_working;
             if if is_member { is_stalled } else { may_stand_by || self.wanted.contains(machine) } {
                 let probe = probe_number(self.epoch, self.probes);
                 let machines = neighbours(&self.tree.members, rank.unwrap_or(0), self.probes_in_stall);

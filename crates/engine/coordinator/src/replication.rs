@@ -209,6 +209,7 @@ impl Coordinator {
         let (lineage, digest) = (self.record.lineage(), self.replication.copy.digest());
         let behind = self.roster.heartbeat(machine).map(|it| &it.catalog).filter(|it| it.digest != digest);
         let recent = behind.map_or(Vec::new(), |it| self.replication.changes_since(it.position, lineage));
+        let is_awaited = self.awaits_receipt_from(machine);
         let Replication { copy, unrecorded, recorded, is_whole, items_sent, .. } = &mut self.replication;
         let comparison = Comparison::of(
             copy,
@@ -222,7 +223,7 @@ impl Coordinator {
             floor: self.record.floor,
             recent,
             comparison,
-            is_awaited: !self.confirmations.is_empty(),
+            is_awaited,
         }
     }
 }

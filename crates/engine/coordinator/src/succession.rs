@@ -38,6 +38,15 @@ pub struct Succession {
     next_question: Duration,
 }
 
+impl Succession {
+    /// Takes its thread's processor time in the last [`timing::HEARTBEAT`]. If its work makes it late, any heir would be late too.
+    pub fn note_load(&mut self, cpu_ns: u64) {
+        if Duration::from_nanos(cpu_ns) > timing::HEARTBEAT / 4 {
+            self.complaints = 0;
+        }
+    }
+}
+
 impl Coordinator {
     pub fn is_abdicating(&self) -> bool {
         self.succession.abdicating_until.is_some()

@@ -99,6 +99,8 @@ pub struct AgentHeartbeat {
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
     /// so it cannot be lost.
     pub epochs: Vec<(EpochId, Option<Trouble>)>,
+    /// Whether it is a member only of runs that work on one machine each. Its loss then keeps few workers waiting, and a false alarm may cost much work.
+    pub is_apart: bool,
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
     pub draining: Option<crate::Draining>,
@@ -171,7 +173,7 @@ impl AgentHeartbeat {
 
     /// Whether the next is promised sooner than usual, unless polls show that the agent is alive.
     pub fn is_hurried(&self) -> bool {
-        !self.epochs.is_empty()
+        !self.epochs.is_empty() && !self.is_apart
     }
 }
 

@@ -216,6 +216,11 @@ pub fn leader_silence(patience: Option<Duration>) -> Duration {
     patience.map_or(LEADER_SILENCE, |patience| (patience * 5 / 8).min(LEADER_SILENCE))
 }
 
+/// A new coordinator must begin every epoch again, so the more there are, the longer the old one is waited for.
+pub fn stake(epochs: usize) -> Duration {
+    HEARTBEAT * (epochs as u32 / 8).min(16)
+}
+
 pub fn challenge(patience: Option<Duration>) -> Duration {
     patience.map_or(CHALLENGE, |patience| (patience * 3 / 4).min(CHALLENGE))
 }

@@ -22,5 +22,6 @@ mod rarities;
 mod regressions;
 mod relays;
 mod seeds;
+mod storms;
 mod upgrades;
 mod wire;

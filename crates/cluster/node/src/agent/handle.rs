@@ -1,8 +1,6 @@
 //! How the rest of the process reaches the agent's state machine.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use prometheus_client::metrics::counter::Counter;
@@ -93,15 +91,19 @@ impl Handle {
 
 /// A date that the register is known to have reached.
 #[derive(Clone, Default)]
-pub(crate) struct PastDate(Arc<AtomicU64>);
+pub(crate) struct PastDate(watch::Sender<Date>);
 
 impl PastDate {
     pub(crate) fn get(&self) -> Date {
-        Date(self.0.load(Relaxed))
+        *self.0.borrow()
     }
 
     pub(crate) fn advance(&self, to: Date) {
-        self.0.fetch_update(Relaxed, Relaxed, |known| (!Date(known).follows(to)).then_some(to.0)).ok();
+        self.0.send_if_modified(|known| !known.follows(to) && std::mem::replace(known, to) != to);
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Date> {
+        self.0.subscribe()
     }
 }
 

@@ -23,6 +23,8 @@ use super::{Api, Failure, Run, Shared};
 /// Outlasts an election.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Each try sends the whole request again, to a coordinator that may have refused it for being busy.
+const LONGEST_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const LARGE_SUBMISSION: usize = 1 << 20;
 const LONGEST_QUOTED_STRING: usize = 64 << 10;
 
@@ -150,7 +152,7 @@ where
         if final_try || response.status() != StatusCode::SERVICE_UNAVAILABLE {
             return Some(response);
         }
-        sleep(RETRY_INTERVAL).await;
+        sleep((began.elapsed() / 4).max(RETRY_INTERVAL).min(LONGEST_RETRY_INTERVAL)).await;
     }
 }
 

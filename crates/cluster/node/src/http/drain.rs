@@ -26,7 +26,7 @@ pub(super) async fn begin(State(api): Shared) -> Result<StatusCode, Failure> {
         Some(DrainVerdict::Drained) => Ok(StatusCode::NO_CONTENT),
         Some(DrainVerdict::Waiting(wait)) => Err(Failure::unsure(format!("it is still draining: {wait}"))),
         // A coordinator that is cut off sees too few machines, and may not know that it has been replaced.
-        Some(DrainVerdict::Refused(why)) => match judge == Some(api.record().await?.coordinator) {
+        Some(DrainVerdict::Refused(why)) => match judge == Some(api.record().await?.coordinator.clone()) {
             true => Err(conflict(format!("{machine} cannot be drained: {why}"))),
             false => Err(Failure::unsure("the cluster's coordinator has just changed")),
         },

@@ -22,7 +22,7 @@ impl Api {
             if !scenarios.is_empty()
                 && let Ok(record) = self.record().await
             {
-                self.context.agent.tell(AgentInput::Leftovers { scenarios, record: record.into() }).await;
+                self.context.agent.tell(AgentInput::Leftovers { scenarios, record }).await;
             }
             sleep(INTERVAL).await;
         }

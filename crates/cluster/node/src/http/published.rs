@@ -1,9 +1,10 @@
 //! What a run has published, as of some moment after the question was asked.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use moka::future::Cache;
 use tidewarp_agent::RunList;
 use tidewarp_catalog::{Entry, Place};
@@ -21,30 +22,50 @@ const LONGEST_RETRY: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(15);
 /// Waiting readers look again this often, since neither a stop nor a run elsewhere is announced here.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// Between two looks, so that they take no more time however many wait and however much is published.
+const REST_FOR_EACH_WAITING: Duration = Duration::from_millis(1);
 
 pub(super) struct Memory {
     /// Wakes all who wait at the same moment, so that they share one read.
     news: watch::Sender<()>,
     manifests: Cache<(RunId, CheckpointId), Arc<Manifest>>,
+    /// As it was last read, so that it is decoded once however many wait.
+    record: Mutex<Option<(Bytes, Arc<Record>)>>,
 }
 
 impl Memory {
     pub(super) fn new(context: &Context) -> Self {
         let (news, mut published) = (watch::Sender::new(()), context.agent.published.subscribe());
-        let sender = news.clone();
+        let (sender, mut date) = (news.clone(), context.agent.date.subscribe());
         context.foreground.spawn(async move {
             loop {
-                timeout(LOOK_INTERVAL, published.changed()).await.ok();
+                tokio::select! {
+                    _ = published.changed() => {}
+                    _ = date.changed() => {}
+                    () = sleep(LOOK_INTERVAL) => {}
+                }
                 sender.send_replace(());
+                sleep(LOOK_INTERVAL.min(REST_FOR_EACH_WAITING * sender.receiver_count() as u32)).await;
             }
         });
         let manifests =
             Cache::builder().max_capacity(8).eviction_policy(moka::policy::EvictionPolicy::lru()).build();
-        Self { news, manifests }
+        Self { news, manifests, record: Mutex::default() }
     }
 
     pub(super) fn news(&self) -> watch::Receiver<()> {
         self.news.subscribe()
+    }
+
+    fn decode(&self, bytes: Bytes) -> Result<Arc<Record>, UnusableRecord> {
+        let mut last = self.record.lock().expect("nothing panics while holding the lock");
+        let is_same = |known: &Bytes| std::ptr::eq(&**known, &*bytes) || *known == bytes;
+        let record = match last.take().filter(|(known, _)| is_same(known)) {
+            Some((_, record)) => record,
+            None => Record::decode(&bytes)?.into(),
+        };
+        *last = Some((bytes, record.clone()));
+        Ok(record)
     }
 }
 
@@ -107,7 +128,7 @@ impl Api {
         answers.await.map_err(Failure::unsure)
     }
 
-    pub(super) async fn record(&self) -> Result<Record, Failure> {
+    pub(super) async fn record(&self) -> Result<Arc<Record>, Failure> {
         // Concurrent callers share a read, the state machine among them, so a background thread must not make it.
         let register = self.context.coordination.register.clone();
         let read = self
@@ -118,7 +139,7 @@ impl Api {
             .map_err(Failure::unsure)?;
         let bytes = read.map_err(|error| Failure::unsure(self.context.coordination.explain(error)))?;
         let bytes = bytes.ok_or_else(|| Failure::unsure("the cluster has no record yet"))?;
-        let record = Record::decode(&bytes).map_err(Failure::unsure)?;
+        let record = self.published.decode(bytes).map_err(Failure::unsure)?;
         self.context.agent.date.advance(record.date());
         match record.cluster {
             _ if self.context.local || record.cluster == Some(self.context.identity.line.cluster()) => {

@@ -132,10 +132,14 @@ pub(super) async fn manifest(
     let after = wait.after.as_deref().map(parse_checkpoint_id).transpose()?;
     let deadline = Instant::now() + Duration::from_millis(wait.wait_ms.unwrap_or(2000).min(LONGEST_WAIT_MS));
     let mut news = api.published.news();
+    // After etcd has lost its contents, a newer manifest may have a lower id.
+    let is_news = |entry: &Entry| Some(entry.manifest) != after || entry.outcome != Outcome::Running;
     loop {
-        let Published { entry, manifest } = api.published(run).await?;
-        // After etcd has lost its contents, a newer manifest may have a lower id.
-        if Some(entry.manifest) != after || entry.outcome != Outcome::Running {
+        // The manifest may be on another machine, and is not fetched only to show that it is the same.
+        if (after.is_none() || is_news(&retry_while_unsure(|| api.entry(run)).await?))
+            && let Published { entry, manifest } = api.published(run).await?
+            && is_news(&entry)
+        {
             return Ok(MANIFEST
                 .encode(&Manifest {
                     is_catching_up: entry.published_gvt().is_none(),

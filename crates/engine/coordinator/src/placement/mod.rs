@@ -4,6 +4,7 @@
 //! makes members of no more than the run needs, since the loss of any member ends its epoch.
 
 mod cuts;
+mod invitation;
 mod probation;
 mod suspects;
 mod triage;
@@ -11,6 +12,7 @@ mod triage;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use cuts::Cuts;
+pub use invitation::{Invitation, invite, is_on_few};
 use probation::Choice;
 pub use suspects::{Shunned, Suspects};
 use tidewarp_checkpoint::Address;
@@ -56,6 +58,8 @@ pub enum Seat {
 pub struct Applicant<'a> {
     pub site: Site<'a>,
     pub has_workers: bool,
+    /// See [`Invitation::group`].
+    pub is_of_the_group: bool,
     /// How many of the run's files it has already.
     pub files: usize,
     /// See [`crate::roster::Roster::fullness`].
@@ -118,7 +122,8 @@ pub fn weigh(able: &[&Address], needs: Needs, context: &JobContext) -> Option<Ch
 pub fn seat(applicants: &[Applicant], copies: usize) -> Vec<Seat> {
     let mut line = Vec::from_iter(0..applicants.len());
     line.sort_by_key(|&at| {
-        (!applicants[at].has_workers, std::cmp::Reverse(applicants[at].files), applicants[at].fullness)
+        let Applicant { has_workers, is_of_the_group, files, fullness, .. } = applicants[at];
+        (!has_workers, !is_of_the_group, std::cmp::Reverse(files), fullness)
     });
     let mut members = applicants.iter().filter(|it| it.has_workers).count();
     let reserve = if members == 0 { Seat::Member } else { Seat::Witness };
@@ -151,6 +156,7 @@ mod tests {
         let applicants = machines.split(' ').zip(names.split(' ')).map(|(it, name)| Applicant {
             site: Site { zone: Some(&name[..1]), chassis: 0 },
             has_workers: it != name,
+            is_of_the_group: false,
             files: it.len() - 1,
             fullness: 0,
         });

@@ -267,10 +267,21 @@ impl Queue {
         pool: &Pool,
     ) -> Vec<bool> {
         let (run, demand) = (manifest.run(), Demand::of(&manifest.spec, &manifest.settings));
-        let roomy =
-            self.memory.with_room(run, self.memory.claim(run, demand, &manifest.settings, wanted), pool);
+        let own = manifest.state.iter().map(|state| &state.machine).collect();
+        self.choose_among((run, demand, &manifest.settings), &own, machines, wanted, pool)
+    }
+
+    /// The same before there is a manifest at hand, given the machines that may hold its state.
+    pub fn choose_among(
+        &self,
+        (run, demand, settings): (RunId, Demand, &Settings),
+        own: &BTreeSet<&Address>,
+        machines: &[&Address],
+        wanted: usize,
+        pool: &Pool,
+    ) -> Vec<bool> {
+        let roomy = self.memory.with_room(run, self.memory.claim(run, demand, settings, wanted), pool);
         let is_of_class = |other: &RunId| size_class(self.started[other].demand) == size_class(demand);
-        let own: BTreeSet<_> = manifest.state.iter().map(|state| &state.machine).collect();
         let mut ranks: Vec<usize> = (0..machines.len()).collect();
         ranks.sort_by_cached_key(|&rank| {
             let (machine, others) = (machines[rank], || self.memory.others_on(machines[rank], run));

@@ -9,7 +9,7 @@ use tidewarp_messages::{Inventory, Message, nearest, neighbours, timing};
 use super::findings::Machine;
 use super::probe_number;
 use crate::context::{JobContext, JobEvent};
-use crate::placement::{self, Cuts, Needs, Role};
+use crate::placement::{self, Cuts, Invitation, Needs, Role};
 
 pub struct Enrolment {
     epoch: EpochId,
@@ -35,10 +35,17 @@ struct Candidate {
 }
 
 impl Enrolment {
-    pub fn begin(epoch: EpochId, history: HistoryId, context: &mut JobContext) -> Self {
+    pub fn begin(
+        epoch: EpochId,
+        history: HistoryId,
+        invitation: Option<&Invitation>,
+        context: &mut JobContext,
+    ) -> Self {
         context.outlook.note_enrolment(context.now);
         let mut candidates = Vec::new();
-        for (address, heartbeat) in context.roster.alive() {
+        let mut invited = context.roster.alive();
+        invited.retain(|(machine, _)| invitation.is_none_or(|it| it.machines.contains(*machine)));
+        for (address, heartbeat) in invited {
             context.outbox.send(address, Message::Enrol { epoch, history });
             let (address, cores, incarnation) = (address.clone(), heartbeat.cores, heartbeat.incarnation);
             candidates.push(Candidate {

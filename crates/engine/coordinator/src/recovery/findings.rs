@@ -13,7 +13,7 @@ use super::base::{self, Base, Goal, Loader};
 use crate::Entry;
 use crate::context::{EpochEnd, JobContext};
 use crate::model_info::{HeldScenario, ModelInfo};
-use crate::placement::{Needs, Role};
+use crate::placement::{Invitation, Needs, Role};
 use crate::roster::Roster;
 use crate::search::{Look, Search};
 
@@ -21,6 +21,8 @@ pub struct Findings {
     pub epoch: EpochId,
     pub history: HistoryId,
     pub needs: Needs,
+    /// `None` if every machine was asked.
+    pub invitation: Option<Invitation>,
     /// They can all reach each other. They are in the order of their roles.
     pub machines: Vec<Machine>,
     /// The keepers that hold each piece, or failing that one other machine.
@@ -58,6 +60,7 @@ impl Findings {
             epoch,
             history,
             needs,
+            invitation: None,
             machines,
             holders,
             manifests: Vec::new(),
@@ -74,6 +77,11 @@ impl Findings {
     /// How many of the machines are to run workers.
     pub fn working(&self) -> usize {
         self.machines.partition_point(|machine| machine.role == Role::Works)
+    }
+
+    /// The same with those that were not asked.
+    pub fn able_to_work(&self) -> usize {
+        self.working() + self.invitation.as_ref().map_or(0, |it| it.passed_over)
     }
 
     /// A machine to ask for each manifest of the history.

@@ -25,7 +25,7 @@ use tidewarp_messages::{ToAgent, ToCoordinator, timing};
 use tidewarp_model::hash::mix;
 
 use super::context::{EpochEnd, JobContext, JobEvent};
-use super::placement::Needs;
+use super::placement::{Invitation, Needs};
 use super::roster::Roster;
 use crate::HeldScenario;
 
@@ -33,6 +33,8 @@ pub struct Recovery {
     pub epoch: EpochId,
     history: HistoryId,
     pub needs: Needs,
+    /// `None` if every machine is asked.
+    pub invitation: Option<Invitation>,
     step: Step,
     /// Once it has met with a shortage.
     rescue: Option<Rescue>,
@@ -43,6 +45,8 @@ pub struct Recovery {
 enum Step {
     /// Waiting for the register to hold the epoch, which fences off every earlier coordinator.
     Claiming,
+    /// The epoch is claimed, but only its model can show how many machines the run is to have.
+    Sizing,
     Enrolling(Enrolment),
     /// Fetching one copy of each manifest that the machines hold.
     Fetching {
@@ -58,7 +62,21 @@ impl Recovery {
     pub fn begin(history: HistoryId, needs: Needs, context: &mut JobContext) -> Self {
         let epoch = context.record.next_epoch(context.roster.highest_epoch());
         context.events.push(JobEvent::Claim(epoch));
-        Self { epoch, history, needs, step: Step::Claiming, rescue: None, copies_due: None }
+        Self { epoch, history, needs, invitation: None, step: Step::Claiming, rescue: None, copies_due: None }
+    }
+
+    /// Whether its next step is to enrol machines.
+    pub fn is_ready_to_enrol(&self, context: &JobContext) -> bool {
+        matches!(self.step, Step::Claiming | Step::Sizing) && context.recorded.epoch >= self.epoch
+    }
+
+    pub fn await_size(&mut self) {
+        self.step = Step::Sizing;
+    }
+
+    /// Whether a later epoch was claimed while it waited. Agents take up epochs only in order.
+    pub fn is_overtaken(&self, context: &JobContext) -> bool {
+        matches!(self.step, Step::Sizing) && context.record.epoch > self.epoch
     }
 
     pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
@@ -126,8 +144,9 @@ impl Recovery {
         if let Some(rescue) = &mut self.rescue {
             return rescue.check(context).map(|()| None);
         }
-        if matches!(self.step, Step::Claiming) && context.recorded.epoch >= self.epoch {
-            self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, context));
+        if self.is_ready_to_enrol(context) {
+            let invitation = self.invitation.as_ref();
+            self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, invitation, context));
         }
         if let Step::Enrolling(enrolment) = &self.step
             && let Some(machine) = enrolment.stand_in(self.needs, context)
@@ -138,7 +157,8 @@ impl Recovery {
             && let Some(machines) = enrolment.advance(self.needs, context)
         {
             tracing::debug!(epoch = %self.epoch, "every machine has enrolled");
-            let findings = Box::new(Findings::new(self.epoch, self.history, self.needs, machines));
+            let findings = Findings::new(self.epoch, self.history, self.needs, machines);
+            let findings = Box::new(Findings { invitation: self.invitation.clone(), ..findings });
             let sources = findings.manifest_sources();
             for (&id, holder) in &sources {
                 context.outbox.tell(holder, self.epoch, ToAgent::SendManifest(id));
@@ -149,7 +169,7 @@ impl Recovery {
         let (findings, awaited, deadline) = match &self.step {
             Step::Fetching { findings, awaited, deadline } => (findings, awaited, deadline),
             Step::Failed(reason) => return Err(EpochEnd::Failure(reason.clone())),
-            Step::Claiming | Step::Enrolling(_) => return Ok(None),
+            Step::Claiming | Step::Sizing | Step::Enrolling(_) => return Ok(None),
         };
         if let Some(failure) = findings.failure(context.roster) {
             return Err(EpochEnd::Failure(failure));
@@ -206,8 +226,15 @@ mod tests {
         let needs = Needs { least_members: 2, copies: 2, most_working: usize::MAX, their_pieces: false };
         let (findings, limit) = (Findings::new(epoch(1), HISTORY, needs, Vec::new()).into(), timing::FETCH);
         let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: limit };
-        let mut recovery =
-            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None, copies_due: None };
+        let mut recovery = Recovery {
+            epoch: epoch(1),
+            history: HISTORY,
+            needs,
+            invitation: None,
+            step,
+            rescue: None,
+            copies_due: None,
+        };
         recovery.receive(5 * limit, &"a".into(), ToCoordinator::Headway);
         assert_eq!([6, 7].map(|it| recovery.findings().unwrap().is_late(it * limit, limit)), [false, true]);
     }
@@ -235,8 +262,16 @@ mod tests {
             let needs = Needs { least_members: 2, copies: 2, most_working: usize::MAX, their_pieces: false };
             let findings = Findings::new(epoch(1), HISTORY, needs, vec![machine]).into();
             let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: Duration::ZERO };
-            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None, copies_due: None }
-                .left_out(&roster)
+            Recovery {
+                epoch: epoch(1),
+                history: HISTORY,
+                needs,
+                invitation: None,
+                step,
+                rescue: None,
+                copies_due: None,
+            }
+            .left_out(&roster)
         };
         assert_eq!([full.clone(), None].map(left_out), [0, 1]);
     }

@@ -49,6 +49,10 @@ impl Model {
         if let Self::Built(_, Ok(info)) | Self::Saved(info) = self { Some(info) } else { None }
     }
 
+    pub fn is_being_built(&self) -> bool {
+        matches!(self, Self::Building { .. })
+    }
+
     /// Of what has been built.
     pub fn bytes(&self) -> u64 {
         if let Self::Built(_, Ok(info)) = self { info.bytes() } else { 0 }

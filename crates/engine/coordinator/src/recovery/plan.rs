@@ -85,7 +85,7 @@ pub fn plan_epoch(
     context: &JobContext,
 ) -> Result<EpochPlan, EpochEnd> {
     let keepers: Vec<&Machine> = findings.keepers().collect();
-    let working = findings.working();
+    let (working, invitation) = (findings.working(), findings.invitation.clone().unwrap_or_default());
     let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
         (Some(manifest), Some(launch)) if manifest.spec != launch.info.spec => {
             // Another build may lay the model out otherwise, which matters only once something has been computed.
@@ -151,6 +151,7 @@ pub fn plan_epoch(
             &keepers,
             working,
             launch.allotment,
+            &invitation.working,
             context.queue,
             &Pool::of(context.roster),
         );
@@ -161,7 +162,7 @@ pub fn plan_epoch(
     }
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
     let workers = start.as_ref().map_or(&[][..], |(_, workers)| workers);
-    let seats = seat(&keepers, workers, &manifest, context);
+    let seats = seat(&keepers, workers, &invitation.group, &manifest, context);
     let members = seated(&keepers, &seats, |it| it == Seat::Member);
     let least_members = findings.needs.least_members.max(copies as usize);
     let standbys = seated(&keepers[..working], &seats, |it| it != Seat::Member);
@@ -211,11 +212,18 @@ pub fn plan_epoch(
     })
 }
 
-fn seat(keepers: &[&Machine], workers: &[u32], manifest: &Manifest, context: &JobContext) -> Vec<Seat> {
+fn seat(
+    keepers: &[&Machine],
+    workers: &[u32],
+    group: &[Address],
+    manifest: &Manifest,
+    context: &JobContext,
+) -> Vec<Seat> {
     let applicants = keepers.iter().enumerate().map(|(at, Machine { address, inventory, .. })| Applicant {
         site: context.roster.site_of(address),
         fullness: context.roster.fullness(address),
         has_workers: workers.get(at) > Some(&0),
+        is_of_the_group: group.contains(address),
         files: inventory.pieces.len() + inventory.manifests.len(),
     });
     placement::seat(&Vec::from_iter(applicants), manifest.settings.copies as usize)

@@ -1,6 +1,6 @@
 //! How many workers each machine runs, and whether it has room for them.
 
-use tidewarp_checkpoint::Manifest;
+use tidewarp_checkpoint::{Address, Manifest};
 use tidewarp_messages::validation::MOST_WORKERS_ON_A_MACHINE;
 
 use super::findings::Machine;
@@ -19,12 +19,16 @@ pub fn workers_per_machine(
     members: &[&Machine],
     working: usize,
     allotment: u32,
+    invited: &[Address],
     queue: &Queue,
     pool: &Pool,
 ) -> Vec<u32> {
     let wanted = manifest.settings.machines.unwrap_or(allotment).min(working as u32);
     let addresses: Vec<_> = members[..working].iter().map(|member| &member.address).collect();
-    let is_chosen = queue.choose_machines(manifest, &addresses, wanted as usize, pool);
+    let mut is_chosen = Vec::from_iter(addresses.iter().map(|it| invited.contains(it)));
+    if is_chosen.iter().filter(|&&it| it).count() != wanted as usize {
+        is_chosen = queue.choose_machines(manifest, &addresses, wanted as usize, pool);
+    }
     // A queued run has no plan yet.
     let planned = if manifest.machines_planned == 0 { wanted } else { manifest.machines_planned };
     let planned = planned.max(wanted.min(manifest.settings.workers.unwrap_or(0)));
@@ -92,6 +96,7 @@ mod tests {
                 &Vec::from_iter(&all),
                 machines,
                 ALL_MACHINES,
+                &[],
                 &Queue::default(),
                 &Pool::default(),
             )

@@ -85,7 +85,7 @@ impl Orders {
     fn send_on(&mut self, now: Duration, route: &Route, roster: &Roster, outbox: &mut Outbox) {
         let Some(Line { waiting, sent }) = self.lines.get_mut(route) else { return };
         let is_open = |order: &Order| self.open.contains_key(&order.number);
-        let is_at_work = roster.heartbeat(&route.machine).is_some_and(|it| it.is_hurried());
+        let is_at_work = roster.heartbeat(&route.machine).is_some_and(|it| !it.epochs.is_empty());
         sent.retain(|(order, _)| is_open(order));
         let room = if is_at_work { MOST_BESIDE_WORK } else { MOST_IN_A_LINE }.saturating_sub(sent.len());
         sent.extend(

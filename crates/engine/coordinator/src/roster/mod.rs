@@ -269,6 +269,11 @@ impl Roster {
         2 * self.hosts.iter().filter(|host| self.heartbeat(host).is_some()).count() > self.hosts.len()
     }
 
+    /// How many machines have spoken in this term.
+    pub fn size(&self) -> usize {
+        self.machines.len()
+    }
+
     pub fn hosts(&self) -> &[Address] {
         &self.hosts
     }
