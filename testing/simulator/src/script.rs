@@ -59,6 +59,11 @@ pub trait Script {
         Duration::ZERO
     }
 
+    /// The same for a worker to load its tiles. Asked once for each that starts.
+    fn time_to_load(&mut self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Every agent's own `--memory`.
     fn agent_budget(&self) -> u64 {
         512 << 20

@@ -51,7 +51,7 @@ use prober::Prober;
 pub use saved::Saved;
 use scrubber::Scrubber;
 pub use task::{BlockingTask, TaskResult};
-use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId};
+use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, Outcome, PieceId, PieceKind, RunId};
 use tidewarp_coordinator::{Attendance, Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
@@ -224,7 +224,11 @@ impl Agent {
             let late_by = now - std::mem::replace(&mut self.next_tick, now + timing::TICK);
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
-            self.members.values_mut().for_each(|member| member.tick(now));
+            for (&run, member) in &mut self.members {
+                let goes_on =
+                    self.catalog.replica.catalog.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
+                member.tick(now, goes_on, &mut self.outbox);
+            }
             self.give_up_errands(now, None);
             if let Some(task) =
                 self.scrubber.next_task(now, &self.holdings, &self.catalog, self.config.incarnation)
@@ -304,7 +308,7 @@ impl Agent {
             }
             AgentInput::PeerEnded { peer, incarnation } => self.election.note_end_of(now, &peer, incarnation),
             AgentInput::Notice { epoch, worker, notice } => {
-                if let Some(member) = member_in(&mut self.members, epoch) {
+                if let Some(member) = member_with_workers_of(&mut self.members, epoch) {
                     member.hear_worker(now, worker, notice, outbox);
                 }
             }
@@ -483,6 +487,7 @@ impl Agent {
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             is_apart: self.members.values().filter_map(Member::is_on_one_machine).min() == Some(true),
+            loading: self.members.iter().filter(|(_, it)| it.is_loading(now)).map(|(&run, _)| run).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
             draining: self.draining(),
@@ -520,11 +525,12 @@ impl Agent {
                 self.discarded.retain(|it| it.run != history.run);
                 self.health.note_enrolment(now, outbox);
                 self.disk.note_enrolment();
-                if let Some(mut old) =
-                    self.members.insert(history.run, Member::new(epoch, history, from.clone()))
-                {
-                    old.leave(outbox);
-                }
+                let mut member = Member::new(epoch, history, from.clone());
+                self.members
+                    .remove(&history.run)
+                    .into_iter()
+                    .for_each(|old| member.succeed(now, old, outbox));
+                self.members.insert(history.run, member);
                 self.take_inventory_when_tidy(history.run);
             }
             Message::Enrol { .. } => {}
@@ -559,7 +565,7 @@ impl Agent {
         deleted.into_iter().for_each(|run| self.forget_deleted(run));
         for member in self.members.values_mut() {
             if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
-                member.leave(&mut self.outbox);
+                member.leave_for_now(now, &mut self.outbox);
             }
         }
     }
@@ -717,6 +723,10 @@ impl Agent {
             _ => {}
         }
     }
+}
+
+fn member_with_workers_of(members: &mut BTreeMap<RunId, Member>, epoch: EpochId) -> Option<&mut Member> {
+    members.values_mut().find_map(|member| member.workers_of(epoch).is_some().then_some(member))
 }
 
 fn member_in(members: &mut BTreeMap<RunId, Member>, epoch: EpochId) -> Option<&mut Member> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId, Parcel, PieceId};
-use tidewarp_messages::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
+use tidewarp_messages::timing::{LOADING_WORTH_KEEPING, TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{Blocks, Poll, Post, Runs, ToAgent, Tree, Work};
 use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
@@ -18,7 +18,8 @@ use crate::outbox::Outbox;
 use crate::task::Task;
 
 pub struct LocalWorkers {
-    epoch: EpochId,
+    /// That which they were started in, and are known by.
+    pub epoch: EpochId,
     work: Arc<Work>,
     machines: Vec<(Address, u32)>,
     workers: Range<WorkerId>,
@@ -40,6 +41,8 @@ pub struct LocalWorkers {
     /// Whose handler each silent worker was last seen in.
     handlers: BTreeMap<WorkerId, LpId>,
     stints: BTreeMap<WorkerId, Stint>,
+    /// Since when the run's only worker has been loading from the start, unless it has been told or has said anything else.
+    pub loading_since: Option<Duration>,
     pub has_lost_one: bool,
     pub has_stuck_one: bool,
 }
@@ -103,6 +106,7 @@ impl LocalWorkers {
             excuses: Excuses::default(),
             handlers: BTreeMap::new(),
             stints: BTreeMap::new(),
+            loading_since: None,
             has_lost_one: false,
             has_stuck_one: false,
         }
@@ -115,6 +119,32 @@ impl LocalWorkers {
     /// Of all the epoch's workers, wherever they are.
     pub fn are_on_one_machine(&self) -> bool {
         self.machines.iter().filter(|&&(_, workers)| workers > 0).count() == 1
+    }
+
+    /// Nothing that a lone worker has done so far depends on its epoch, and some models do nearly all their work as they load.
+    pub fn can_outlive_epoch(&self, now: Duration) -> bool {
+        self.loading_since.is_some_and(|then| now >= then + LOADING_WORTH_KEEPING)
+            && !self.has_lost_one
+            && !self.has_stuck_one
+    }
+
+    /// Whether they are just those that an epoch with this work would start here.
+    pub fn can_do(&self, work: &Work, rank: usize) -> bool {
+        let own = &*self.work;
+        is_plain(work)
+            && work.workers_per_machine[rank] == 1
+            && (work.scenario, work.model_version, work.gvt) == (own.scenario, own.model_version, own.gvt)
+            && (&work.settings, &work.owners) == (&own.settings, &own.owners)
+    }
+
+    /// For an epoch that takes them over, and has yet to be told that they are ready.
+    pub fn repeat_readiness(&mut self) {
+        self.ready = Some(self.workers.clone().filter(|it| !self.silent.contains(it)).collect());
+    }
+
+    pub fn stop(self, outbox: &mut Outbox) {
+        let has_failed = self.has_lost_one || self.has_stuck_one;
+        outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed });
     }
 
     pub fn note_on_disk(&mut self, piece: PieceId, outbox: &mut Outbox) {
@@ -177,6 +207,7 @@ impl LocalWorkers {
             outbox.push(AgentOutput::StartWorker(assignment.into(), scenario.clone()));
         }
         self.scenario = ScenarioStep::HandedOver;
+        self.loading_since = is_plain(&self.work).then_some(now);
         self.await_answers(now, TIMEOUTS_FOR_LOADING * settings.worker_timeout);
     }
 
@@ -305,4 +336,9 @@ impl LocalWorkers {
         self.stints.clear();
         (self.silent, self.asked_at, self.deadline) = (self.workers.clone().collect(), now, now + timeout);
     }
+}
+
+/// Whether it is for one worker, and from the model's start.
+fn is_plain(work: &Work) -> bool {
+    work.sources.is_empty() && work.workers_per_machine.iter().sum::<u32>() == 1
 }

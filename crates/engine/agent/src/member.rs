@@ -7,7 +7,7 @@ use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest, P
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{
     Arrivals, Audience, Broadcast, Message, Poll, Post, Tally, ToAgent, ToCoordinator, Tree, Trouble,
-    TroubleSource,
+    TroubleSource, timing,
 };
 use tidewarp_model::WorkerId;
 use tidewarp_worker::{Notice, RelayFailure};
@@ -32,6 +32,8 @@ pub struct Member {
     /// The run's scenario, as far as it is known to be on the disk. Two builds may each have encoded it.
     scenarios: Vec<PieceId>,
     pub local_workers: Option<LocalWorkers>,
+    /// The worker of an epoch that is over, and until when it is kept for the next.
+    orphan: Option<(LocalWorkers, Duration)>,
     tally: Option<Tally>,
     arrivals: Arrivals,
     pub copier: Copier,
@@ -67,6 +69,7 @@ impl Member {
             audience: Audience::default(),
             scenarios: Vec::new(),
             local_workers: None,
+            orphan: None,
             tally: None,
             arrivals: Arrivals::default(),
             copier: Copier::default(),
@@ -92,10 +95,32 @@ impl Member {
     pub fn leave(&mut self, outbox: &mut Outbox) {
         (self.state, self.tally, self.parts) = (State::Left, None, None);
         self.copier = Copier::default();
-        if let Some(workers) = self.local_workers.take() {
-            let has_failed = workers.has_lost_one || workers.has_stuck_one;
-            outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed });
-        }
+        let orphan = self.orphan.take().map(|(workers, _)| workers);
+        self.local_workers.take().into_iter().chain(orphan).for_each(|workers| workers.stop(outbox));
+    }
+
+    /// The same, if the run may have another epoch.
+    pub fn leave_for_now(&mut self, now: Duration, outbox: &mut Outbox) {
+        let worker = self.local_workers.take_if(|it| it.can_outlive_epoch(now));
+        let orphan = worker.map(|it| (it, now + timing::LONGEST_WAIT_FOR_AN_EPOCH)).or(self.orphan.take());
+        self.leave(outbox);
+        self.orphan = orphan;
+    }
+
+    pub fn succeed(&mut self, now: Duration, mut earlier: Self, outbox: &mut Outbox) {
+        earlier.leave_for_now(now, outbox);
+        self.orphan = earlier.orphan;
+    }
+
+    /// See [`tidewarp_messages::AgentHeartbeat::loading`].
+    pub fn is_loading(&self, now: Duration) -> bool {
+        self.orphan.is_some() || self.local_workers.as_ref().is_some_and(|it| it.can_outlive_epoch(now))
+    }
+
+    /// Those that were started in this epoch, whether or not it is over.
+    pub fn workers_of(&mut self, epoch: EpochId) -> Option<&mut LocalWorkers> {
+        let orphan = self.orphan.as_mut().map(|(workers, _)| workers);
+        self.local_workers.as_mut().or(orphan).filter(|it| it.epoch == epoch)
     }
 
     /// The epoch's machines, once it has begun.
@@ -136,7 +161,11 @@ impl Member {
         }
     }
 
-    pub fn tick(&mut self, now: Duration) {
+    pub fn tick(&mut self, now: Duration, does_run_go_on: bool, outbox: &mut Outbox) {
+        let is_useless = |(it, until): &mut (LocalWorkers, _)| {
+            !does_run_go_on || now >= *until || !it.can_outlive_epoch(now)
+        };
+        self.orphan.take_if(is_useless).into_iter().for_each(|(workers, _)| workers.stop(outbox));
         if let Some(reason) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
         {
             self.complain_of_silence(reason);
@@ -205,9 +234,13 @@ impl Member {
     }
 
     pub fn hear_worker(&mut self, now: Duration, worker: WorkerId, notice: Notice, outbox: &mut Outbox) {
-        let Some(local_workers) = &mut self.local_workers else { return };
+        let orphan = self.orphan.as_mut().map(|(workers, _)| workers);
+        let is_orphan = orphan.is_some();
+        let Some(local_workers) = self.local_workers.as_mut().or(orphan) else { return };
+        local_workers.loading_since.take_if(|_| !matches!(notice, Notice::Ready));
         match notice {
             Notice::Ready => local_workers.note_ready(now, worker),
+            _ if is_orphan => {}
             Notice::Report(report) => {
                 if let Some((_, rank)) =
                     self.place.as_ref().filter(|_| local_workers.take_answer(now, worker))
@@ -332,12 +365,24 @@ impl Member {
                 if work.as_ref().is_some_and(|work| !work.sources.is_empty()) {
                     self.copier.expect_tile_reads(now);
                 }
-                self.local_workers =
-                    work.map(|work| LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
+                let mut orphan = self.orphan.take().map(|(workers, _)| workers);
+                let fits = |it: &mut LocalWorkers| {
+                    it.can_outlive_epoch(now) && work.as_ref().is_some_and(|work| it.can_do(work, rank))
+                };
+                self.local_workers = orphan.take_if(fits);
+                self.local_workers.iter_mut().for_each(LocalWorkers::repeat_readiness);
+                orphan.into_iter().for_each(|workers| workers.stop(outbox));
+                if let Some(work) = work.filter(|_| !self.has_workers()) {
+                    self.local_workers = Some(LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
+                }
                 self.note_on_disk(&[], outbox);
             }
-            Broadcast::Go if self.has_workers() => outbox.push(AgentOutput::Go(self.epoch)),
-            Broadcast::Go => {}
+            Broadcast::Go => {
+                if let Some(workers) = &mut self.local_workers {
+                    workers.loading_since = None;
+                    outbox.push(AgentOutput::Go(workers.epoch));
+                }
+            }
             Broadcast::Poll(poll) => self.poll(now, poll, children.len(), outbox),
             Broadcast::Assemble { tables, orders } => {
                 if let Some(parts) = &mut self.parts {

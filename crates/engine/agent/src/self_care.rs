@@ -8,7 +8,7 @@ use tidewarp_messages::{Ailment, DiskFault, Fitness, Speed, ToCoordinator, Troub
 use tidewarp_model::WorkerId;
 
 use super::vigil::Finding;
-use super::{Agent, Usage, member_in};
+use super::{Agent, Usage, member_with_workers_of};
 
 impl Agent {
     /// For its next life.
@@ -87,17 +87,13 @@ impl Agent {
     }
 
     pub(super) fn note_death(&mut self, epoch: EpochId, worker: WorkerId, reason: &str) {
-        let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.has_workers()) else {
-            return;
-        };
-        if member
-            .local_workers
-            .as_mut()
-            .is_some_and(|workers| !std::mem::replace(&mut workers.has_lost_one, true))
-        {
+        let Some(member) = member_with_workers_of(&mut self.members, epoch) else { return };
+        if member.workers_of(epoch).is_some_and(|it| !std::mem::replace(&mut it.has_lost_one, true)) {
             self.health.note_death(&mut self.outbox);
         }
-        member.blame(TroubleSource::WorkerDeath, format!("worker {worker} failed: it exited: {reason}"));
+        if member.has_workers() {
+            member.blame(TroubleSource::WorkerDeath, format!("worker {worker} failed: it exited: {reason}"));
+        }
     }
 
     pub(super) fn look_at_workers(
@@ -107,7 +103,8 @@ impl Agent {
         usages: BTreeMap<WorkerId, Usage>,
     ) {
         let crowding = self.crowding();
-        let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.is_at_work()) else {
+        let Some(member) = member_with_workers_of(&mut self.members, epoch).filter(|it| it.is_at_work())
+        else {
             return;
         };
         let Some(workers) = &mut member.local_workers else { return };

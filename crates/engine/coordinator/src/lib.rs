@@ -473,7 +473,13 @@ impl Coordinator {
         self.queue.at_end = at_end.map(Entry::run).collect();
         for entry in self.record.unfinished().filter(|entry| entry.is_at_work()) {
             if self.queue.turn(entry.run()) == Turn::Queued {
-                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, Vec::new());
+                let loading = self
+                    .roster
+                    .known()
+                    .filter(|it| self.roster.is_loading(it, entry.run()))
+                    .cloned()
+                    .collect();
+                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, loading);
             }
         }
         let idle = self.record.unfinished().filter(|entry| !self.jobs.contains_key(&entry.run()));

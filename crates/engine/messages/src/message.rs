@@ -101,6 +101,8 @@ pub struct AgentHeartbeat {
     pub epochs: Vec<(EpochId, Option<Trouble>)>,
     /// Whether it is a member only of runs that work on one machine each. Its loss then keeps few workers waiting, and a false alarm may cost much work.
     pub is_apart: bool,
+    /// The runs whose only worker has long been loading here. It can go on with that in the next epoch.
+    pub loading: Vec<RunId>,
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
     pub draining: Option<crate::Draining>,

@@ -147,6 +147,10 @@ pub const CONFIRMATION: Duration = ms(4000);
 /// How long the acknowledgement of a deletion waits for the run's files to go.
 pub const BRIEF_REMOVAL: Duration = ms(2000);
 
+/// A run's only worker outlives its epoch if it has been loading for the first of these times, and for no longer than the second.
+pub const LOADING_WORTH_KEEPING: Duration = ms(1000);
+pub const LONGEST_WAIT_FOR_AN_EPOCH: Duration = ms(60_000);
+
 // Copies.
 
 /// How often the saved runs are held to the rule on copies. While a run is at work, one is repaired each time.

@@ -19,7 +19,7 @@ use super::network::open;
 use super::relays::RelayId;
 use super::{Event, World};
 use crate::streams::Streams;
-use crate::{Hop, Mark};
+use crate::{FIRST_SEED_OF_SMALL_RUNS, Hop, Mark};
 
 /// Never used twice.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -199,6 +199,10 @@ impl World<'_> {
             busy: Duration::ZERO,
             busy_in_all: Duration::ZERO,
         };
+        let slowly = self.plan.seed >= FIRST_SEED_OF_SMALL_RUNS && self.plan.settings.workers == Some(1);
+        let loading =
+            self.script.time_to_load() + if slowly { self.rng.millis(0..8000) } else { Duration::ZERO };
+        clock.spend(loading);
         let worker = Worker::new(assignment, &self.catalog, &mut clock).expect("a worker loads");
         machine.workers.insert((epoch, id), pid);
         self.workers.processes.push(WorkerProcess {

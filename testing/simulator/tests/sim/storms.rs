@@ -17,6 +17,8 @@ const RUNS: usize = 2 * MACHINES;
 struct Watcher {
     /// How long the coordinator's fault lasts.
     length: Duration,
+    loading: Duration,
+    workers_started: usize,
     /// Those that begin epochs: enrolments, probes and their answers.
     greetings: usize,
     /// Of each epoch with a worker: its machine, and the other that keeps its copies.
@@ -26,6 +28,11 @@ struct Watcher {
 impl Script for Watcher {
     fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
         Aim { victim: coordinator, length: self.length, ..drawn }
+    }
+
+    fn time_to_load(&mut self) -> Duration {
+        self.workers_started += 1;
+        self.loading
     }
 
     fn slowness(&self, _drawn: u32) -> u32 {
@@ -52,7 +59,7 @@ impl Script for Watcher {
 fn storm(fault: Option<Fault>, length: Duration) -> (Story, Watcher) {
     let subject = Subject::of::<Phold>(
         "seed = 1\noutput.tables = ['events']\nphold = { lps = 2, start_events = 1, remote_ppm = 0, \
-         lookahead = 1000, mean_delay = 1000, end = 100_000 }",
+         lookahead = 1000, mean_delay = 1000, end = 10_000 }",
     );
     let planned =
         |fault| PlannedFault { after: None, delay: Duration::from_secs(1), fault, may_follow_finish: false };
@@ -62,9 +69,10 @@ fn storm(fault: Option<Fault>, length: Duration) -> (Story, Watcher) {
     (plan.cluster.machines, plan.cluster.cores, plan.cluster.work_time) =
         (MACHINES, 2, Duration::from_millis(80));
     (plan.settings.machines, plan.settings.workers) = (Some(1), Some(1));
+    plan.settings.worker_timeout = Duration::from_secs(60);
     (plan.settings.runs_at_once, plan.settings.step) = (Some(RUNS as u32), None);
     plan.settings.checkpoint_interval = Some(Duration::from_secs(5));
-    let mut watcher = Watcher { length, ..Watcher::default() };
+    let mut watcher = Watcher { length, loading: Duration::from_secs(30), ..Watcher::default() };
     (finish(plan, &mut watcher), watcher)
 }
 
@@ -89,8 +97,10 @@ fn a_coordinator_with_many_runs_keeps_office_and_its_runs_through_a_stall() {
 }
 
 #[test]
-fn a_successor_begins_each_run_once_more_and_asks_few_machines_for_each() {
-    let (_, Watcher { greetings, members, .. }) = storm(Some(Fault::PowerCut), Duration::from_secs(600));
+fn a_successor_takes_over_the_workers_that_are_loading_and_asks_few_machines_for_each() {
+    let (_, Watcher { greetings, members, workers_started, .. }) =
+        storm(Some(Fault::PowerCut), Duration::from_secs(600));
     assert!((2 * RUNS - 2..=2 * RUNS).contains(&members.len()), "{} epochs", members.len());
+    assert_eq!(workers_started, RUNS + 2, "only the lost machine's two begin again");
     assert!(greetings / members.len() < 200, "{} messages for each", greetings / members.len());
 }

@@ -46,7 +46,8 @@ pub fn invite(
     let own = if crew.is_empty() { holders.clone() } else { crew.iter().collect() };
     let is_chosen =
         context.queue.choose_among((run, demand, settings), &own, &able, wanted, &Pool::of(roster));
-    let chosen = Vec::from_iter((0..able.len()).filter(|&at| is_chosen[at]));
+    let loading = able.iter().position(|it| roster.is_loading(it, run)).filter(|_| wanted == 1);
+    let chosen = Vec::from_iter((0..able.len()).filter(|&at| loading.map_or(is_chosen[at], |it| it == at)));
     let first = chosen.first().copied().or((mix(run.0) as usize).checked_rem(able.len()))?;
     let alone = [able[first].clone()];
     let group = keepers.regroup(&Group::from_iter(alone.clone()), &alone, &roster.groups).to_vec();

@@ -145,13 +145,16 @@ pub fn plan_epoch(
             StopReason::TooFewMachines { present, copies, absent }
         }));
     }
+    let loading =
+        keepers.iter().map(|it| &it.address).find(|it| context.roster.is_loading(it, manifest.run()));
+    let favourites = loading.map_or(invitation.working, |it| vec![it.clone()]);
     let start = launch.map(|launch| {
         let workers = workers_per_machine(
             &manifest,
             &keepers,
             working,
             launch.allotment,
-            &invitation.working,
+            &favourites,
             context.queue,
             &Pool::of(context.roster),
         );

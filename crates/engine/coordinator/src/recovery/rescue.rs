@@ -147,8 +147,15 @@ mod tests {
             ..Findings::new(epoch(1), HISTORY, needs, ["a", "b"].map(machine).into())
         });
         let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: Duration::ZERO };
-        let mut recovery =
-            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None, copies_due: None };
+        let mut recovery = Recovery {
+            epoch: epoch(1),
+            history: HISTORY,
+            needs,
+            invitation: None,
+            step,
+            rescue: None,
+            copies_due: None,
+        };
         with_context(|context| {
             let shortage = EpochEnd::Shortage(StopReason::NoHost { absent: context.roster.absent() });
             assert!(recovery.end(shortage, context).is_ok());

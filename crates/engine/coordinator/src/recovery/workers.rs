@@ -19,13 +19,13 @@ pub fn workers_per_machine(
     members: &[&Machine],
     working: usize,
     allotment: u32,
-    invited: &[Address],
+    favourites: &[Address],
     queue: &Queue,
     pool: &Pool,
 ) -> Vec<u32> {
     let wanted = manifest.settings.machines.unwrap_or(allotment).min(working as u32);
     let addresses: Vec<_> = members[..working].iter().map(|member| &member.address).collect();
-    let mut is_chosen = Vec::from_iter(addresses.iter().map(|it| invited.contains(it)));
+    let mut is_chosen = Vec::from_iter(addresses.iter().map(|it| favourites.contains(it)));
     if is_chosen.iter().filter(|&&it| it).count() != wanted as usize {
         is_chosen = queue.choose_machines(manifest, &addresses, wanted as usize, pool);
     }

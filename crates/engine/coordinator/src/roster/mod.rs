@@ -228,6 +228,11 @@ impl Roster {
         self.detector.assess(machine).is_some_and(|it| it.is_draining)
     }
 
+    /// See [`AgentHeartbeat::loading`].
+    pub fn is_loading(&self, machine: &Address, run: RunId) -> bool {
+        self.machines.get(machine).is_some_and(|it| it.heartbeat.loading.contains(&run))
+    }
+
     pub fn is_in(&self, machine: &Address, epoch: EpochId) -> bool {
         self.heartbeat(machine)
             .is_some_and(|heartbeat| heartbeat.epochs.iter().any(|(other, _)| *other == epoch))
