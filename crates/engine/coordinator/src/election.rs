@@ -241,7 +241,7 @@ impl Election {
             // The record still names this agent, which must not claim it again before the others can.
             self.next_request = now + timing::SUCCESSION;
             self.has_had_turn |= !self.is_draining;
-            return self.resign(outbox);
+            return self.resign("another agent would do better", outbox);
         }
         if self.request.is_some() || now < self.next_request {
             return;
@@ -279,7 +279,7 @@ impl Election {
             _ => term >= self.term || self.is_suspicious(now),
         };
         if is_credible {
-            self.resign(outbox);
+            self.resign("another agent has taken over", outbox);
             (self.leader, self.term, self.led_at) = (Some(from.clone()), term, Some(now));
             self.incumbent.hear(now, from, heartbeat.incarnation);
             self.role = Role::Follower { heard_at: Some(now) };
@@ -375,7 +375,7 @@ impl Election {
         match &mut self.role {
             Role::Leader(leadership) if now >= leadership.recorded_at + timing::RESIGNATION => {
                 self.shortages = leadership.coordinator.shortages();
-                self.resign(outbox)
+                self.resign("the register does not answer", outbox)
             }
             Role::Leader(leadership) => leadership.coordinator.note_register_failure(now),
             // While etcd is down a challenge goes unanswered through no fault of the coordinator's.
@@ -536,14 +536,14 @@ impl Election {
                 leadership.coordinator.note_register_answer(now - leadership.recorded_at);
                 (leadership.recorded, leadership.recorded_at) = (record, now)
             }
-            None => self.resign(outbox),
+            None => self.resign("the record names another", outbox),
         }
     }
 
-    fn resign(&mut self, outbox: &mut Outbox) {
+    fn resign(&mut self, reason: &str, outbox: &mut Outbox) {
         if let Role::Leader(leadership) = std::mem::replace(&mut self.role, Role::Follower { heard_at: None })
         {
-            tracing::warn!(term = self.term, "no longer coordinating the cluster");
+            tracing::warn!(term = self.term, reason, "no longer coordinating the cluster");
             self.has_had_turn |=
                 leadership.coordinator.is_abdicating() && leadership.coordinator.succession.is_tied;
             self.left_behind = started_manifests(leadership.coordinator.record()).collect();

@@ -398,8 +398,11 @@ impl Epoch {
                 && roster.held_by(machine, run).is_some()
                 && !self.search.has_seen(machine, run, roster)
         };
+        // No link can be to blame if one machine is left loading from the start, as it may be for minutes.
+        let is_left_alone = matches!((&self.phase, &self.saving), (Phase::Loading { ready, .. }, Saving::Idle)
+            if !is_fetching && ready.len() + 1 == self.members.tree.members.len());
         self.members.probe(
-            stall > timing::SUSPICIOUS_STALL,
+            stall > timing::SUSPICIOUS_STALL && !is_left_alone,
             has_work.then_some(&self.manifest),
             may_lend,
             context,
