@@ -153,6 +153,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [cheap-loadings](cheap-loadings.md) | Why did a study's loading cost 3.6 plain runs, and start so late? |
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
 | [lost-inputs](lost-inputs.md) | What does a study do when an input is lost? |
+| [storms](storms.md) | Why did a hundred small runs keep unseating the coordinator? |
 | [stretches](stretches.md) | How does a region iterate without laying out the whole network three times an iteration? |
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |

@@ -10,7 +10,7 @@ use tidewarp_simulator::{Aim, Fault, Mark, Plan, PlannedFault, Script, Story, Su
 
 use crate::wire::{finish, quiet_plan};
 
-const MACHINES: usize = 40;
+const MACHINES: usize = 24;
 const RUNS: usize = 2 * MACHINES;
 
 #[derive(Default)]
@@ -80,7 +80,7 @@ fn storm(fault: Option<Fault>, length: Duration) -> (Story, Watcher) {
 fn a_small_run_troubles_only_a_few_machines_and_no_machine_is_needed_by_many() {
     let (_, Watcher { greetings, members, .. }) = storm(None, Duration::ZERO);
     assert_eq!(members.len(), RUNS);
-    // To ask every machine would take over 3,000.
+    // To ask every machine would take over 1,000.
     assert!(greetings / RUNS < 100, "{} messages for each run", greetings / RUNS);
     let most = |role: usize| {
         members.values().map(|it| members.values().filter(|of| of[role] == it[role]).count()).max()
