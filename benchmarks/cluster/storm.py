@@ -36,7 +36,14 @@ class Cluster:
         for address in self.addresses:
             line = f"agent --hosts {','.join(self.addresses[:FIRST_HOSTS])} --address {address}"
             line += f" --cores {options.cores} --parent {os.getpid()}"
-            words = [options.program, *line.split(), "--data", self.folder / address, "--credentials", self.keys]
+            words = [
+                options.program,
+                *line.split(),
+                "--data",
+                self.folder / address,
+                "--credentials",
+                self.keys,
+            ]
             with (self.folder / f"{address}.log").open("w") as log:
                 self.agents.append(stack.enter_context(subprocess.Popen(words, stderr=log)))
             stack.callback(self.agents[-1].kill)
@@ -105,9 +112,13 @@ def main() -> None:
         else:
             runs = tiny_runs(cluster.clients[0], options)
         ended, after = 1000 * time.monotonic(), cluster.counts()
-        each = ", ".join(f"{(it - before[name]) / runs:.0f} {name}" for name, it in {**after, "ms": ended}.items())
+        each = ", ".join(
+            f"{(it - before[name]) / runs:.0f} {name}" for name, it in {**after, "ms": ended}.items()
+        )
         print(f"{runs} runs on {options.agents} agents, each: {each}")
-        print(f"{cluster.logged('coordinating the cluster term') - terms} new terms, {cluster.logged('is sick')} sick")
+        print(
+            f"{cluster.logged('coordinating the cluster term') - terms} new terms, {cluster.logged('is sick')} sick"
+        )
 
 
 main()
