@@ -90,7 +90,7 @@ def tiny_runs(client: Client, options: argparse.Namespace) -> int:
 def command(cluster: Cluster, program: str, words: list[str], work: Path) -> int:
     access = ["--cluster", f"https://{cluster.addresses[0]}", "--credentials", str(cluster.keys)]
     with (work / "command.log").open("w") as log:
-        print("exit", subprocess.run([program, *words, *access], cwd=work, stdout=log, stderr=log).returncode)
+        print("exit", subprocess.call([program, *words, *access], cwd=work, stdout=log, stderr=log))
     record = work / words[words.index("--out") + 1] / "chain-record.json"
     return max(1, len(json.loads(record.read_text())["runs"])) if record.exists() else 1
 
