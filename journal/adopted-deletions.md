@@ -25,6 +25,19 @@ The coordinator compares and deletes in one step, and only under a complete list
 - `--keep` leaves no witness. It is one cluster's policy, and a trial's short one must not empty the cluster that adopts from it.
 - An earlier release's tombstone has none either. But a cluster uses no id twice, so an entry on one of its disks that missed the deletion serves as one.
 
+## Commands that change nothing
+
+A plain `resume` of a finished run, or a submission that is sent again, was acknowledged and wrote nothing. So `adopt` deleted a run that its user had just asked for. At first only the reference was changed.
+
+| option | why not |
+|---|---|
+| Enter it as a resumption | It would become a head. A submission that was held up would then get another client's `resume --copies 3` refused, and after eight of them a cancel too |
+| Keep only the last few, by a counter | The other cluster's would push out one that it has never seen |
+| **Enter it as a *reminder*, which is superseded from the start** | Built. It merges by union, needs no new format, and is on the disks before the answer |
+
+Tries of a submission that quote no ticket share one reminder until one of them succeeds. Otherwise each would give a slow disk more to write before any could be answered.
+Each reminder takes eight bytes. From a run's thousandth command on they are not noted, and no adopted deletion holds for it.
+
 ## What it costs
 
 A tombstone grows by the run's commands. What a user deletes in a trial is deleted in a cluster that later adopts from that trial; `adopt --dry-run` shows it first.

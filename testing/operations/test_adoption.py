@@ -119,14 +119,14 @@ def test_so_does_a_return_from_another_etcd(site):
 
 def test_a_return_from_another_etcd_brings_deletions_but_none_of_a_run_that_they_had_not_seen(site):
     cluster = site.cluster([0, 1]).start()
-    deleted, held, expired = (cluster.finished(1, end=SHORT) for _ in range(3))
+    deleted, held, expired, resumed, repeated = (cluster.finished(1, end=SHORT) for _ in range(5))
     running, own = cluster.submit(3, work_ns=20_000_000), cluster.identity()
     cluster.kill()
     away = site.cluster([0, 1], *site.etcd()).start()
     away.run("adopt", "--from", own)
     assert away.order(f"/runs/{running}/cancel", "POST", {}) == 204
     anew, origin = away.finished(2, end=SHORT), away.identity()
-    away.run("delete", deleted, held, running, anew)
+    away.run("delete", deleted, held, running, anew, resumed, repeated)
     away.kill()
     away.options = [*away.options, "--keep", "1s"]
     away.start()
@@ -136,11 +136,13 @@ def test_a_return_from_another_etcd_brings_deletions_but_none_of_a_run_that_they
     cluster.start()
     assert cluster.order(f"/runs/{held}/resume", "POST", {"settings": {"held": True}}) == 204
     cluster.submit(2, end=SHORT, run=anew)
+    assert cluster.order(f"/runs/{resumed}/resume", "POST", {}) == 204
+    cluster.submit(1, end=SHORT, run=repeated)
     assert {it["run"]: it["adoption"] for it in cluster.foreign()} == dict.fromkeys([deleted, running], "deleted_there")
-    assert len(cluster.states()) == 5
+    assert len(cluster.states()) == 7
     assert cluster.run("adopt", "--from", origin).stdout.count("will be deleted") == 2
     cluster.kill()
-    assert set(cluster.start().states()) == {held, expired, anew}
+    assert set(cluster.start().states()) == {held, expired, anew, resumed, repeated}
     until("no foreign run", lambda: cluster.ask("/foreign") == (200, b"[]"))
 
 

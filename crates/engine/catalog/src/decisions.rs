@@ -19,6 +19,8 @@ use crate::{CommandId, Date, Heads, SavedSettings};
 const MOST_PASSED: usize = 8;
 /// Further cancels of a cancelled run go without their words, since the record must stay small.
 const MOST_REASONS: usize = 4;
+/// A run with so many commands notes no more reminders, so that a client which sends one every minute uses up nothing.
+const MOST_FOR_REMINDERS: usize = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Decisions {
@@ -119,7 +121,7 @@ impl Decisions {
         Heads::of(&Vec::from_iter(self.terms.heads.iter().map(|(id, _)| *id).chain(self.old_hold())))
     }
 
-    /// How many commands have been entered.
+    /// How many commands have been entered, reminders among them.
     pub fn count(&self) -> usize {
         self.orders.heads.len() + self.orders.superseded.len()
     }
@@ -171,7 +173,8 @@ impl Decisions {
     pub fn enter_cancel(&mut self, id: CommandId, seen: Heads, words: &str, date: Date) -> bool {
         let words = if self.orders.heads.len() < MOST_REASONS { words } else { "" };
         let order = Order { wish: Wish::Cancel(words.into()), passed: Vec::new(), date: Some(date) };
-        let undoes_none = self.count() > 0 && self.orders.values().all(|it| it.passed.contains(&seen));
+        let undoes_none =
+            !self.orders.heads.is_empty() && self.orders.values().all(|it| it.passed.contains(&seen));
         if self.has(id) {
             // It is a repeat.
         } else if seen == self.heads() {
@@ -203,6 +206,18 @@ impl Decisions {
             self.supersede(id, Order { wish: Wish::Go, passed: self.passed(), date: None });
             self.set(id, settings);
         }
+    }
+
+    /// For a submission or a resumption that finds nothing to do. It is no head, and so overtakes nothing, but a deletion
+    /// that has not seen it does not hold. Says whether it is news.
+    pub fn enter_reminder(&mut self, id: CommandId) -> bool {
+        // The command's own id must stay free, since a later try may find something to do.
+        let reminder = CommandId::of(&id);
+        !self.has(id) && self.notes_reminders() && Arc::make_mut(&mut self.orders.superseded).insert(reminder)
+    }
+
+    pub(crate) fn notes_reminders(&self) -> bool {
+        self.count() < MOST_FOR_REMINDERS
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -41,6 +41,7 @@ impl Witness {
         let has_unseen_hold = entry.is_held() && entry.decisions.is_held().is_none() && !self.is_held;
         (self.history, self.submitted) == (entry.history, entry.submitted)
             && both == self.decisions
+            && entry.decisions.notes_reminders()
             && !has_unseen_hold
     }
 }

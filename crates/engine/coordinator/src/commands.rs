@@ -49,24 +49,21 @@ impl Coordinator {
                     }
                 };
                 let standing = if is_first_life { Standing::Current } else { Standing::CatchingUp };
-                (
-                    history.run,
-                    self.submit(now, history, after, Intent::Submit { scenario, settings, standing }),
-                )
+                let accepted =
+                    self.submit(now, history, after, Intent::Submit { scenario, settings, standing });
+                (history.run, accepted.inspect(|_| self.remind_of_submission(history, after)))
             }
             Command::Resume { run, settings, settings_as_of, recompute, dead, after } => {
                 dead.iter().for_each(|machine| self.write_off(machine));
                 let id = after.id_for(&(settings.as_ref().map(SavedSettings::of), recompute));
-                (
+                let accepted = self.resume(
+                    now,
                     run,
-                    self.resume(
-                        now,
-                        run,
-                        (after, id),
-                        settings_as_of,
-                        Intent::Resume { settings, recompute },
-                    ),
-                )
+                    (after, id),
+                    settings_as_of,
+                    Intent::Resume { settings, recompute },
+                );
+                (run, accepted.inspect(|_| self.remind(run, id)))
             }
             Command::Cancel { run, reason, after } => (run, self.cancel(run, after, &reason, outbox)),
             Command::Delete { run } => {
@@ -91,6 +88,23 @@ impl Coordinator {
             NoAnswer::UnknownRun => Refusal::UnknownRun(run),
             unsure => Refusal::NotYet(unsure.to_string()),
         })
+    }
+
+    /// A command that is accepted leaves its mark even if it changes nothing, since it shows that the run is still wanted.
+    fn remind(&mut self, run: RunId, id: CommandId) {
+        let Some(mut entry) = self.record.entry(run).cloned() else { return };
+        if entry.decisions.enter_reminder(id) {
+            self.record.amend(entry);
+        }
+    }
+
+    /// Tries that have no ticket share one until one of them succeeds, or each would give a slow disk more to write first.
+    fn remind_of_submission(&mut self, history: HistoryId, after: Option<Ticket>) {
+        if self.record.entry(history.run).is_some() {
+            let fresh = Ticket(self.record.date().0);
+            let ticket = after.unwrap_or_else(|| *self.repeats.entry(history.run).or_insert(fresh));
+            self.remind(history.run, ticket.id_for(&history));
+        }
     }
 
     fn is_unreadable(&self, run: RunId) -> bool {

@@ -94,6 +94,9 @@ impl Coordinator {
                 Err(Refusal::NotYet(lack)) => Err(Refusal::NotYet(format!("{lack}{}", self.roster.absent()))),
                 result => result,
             };
+            if result.is_ok() {
+                self.repeats.remove(&run);
+            }
             self.answers.push((if result.is_ok() { 0 } else { self.record.revision }, request, result));
         }
     }

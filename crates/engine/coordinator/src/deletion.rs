@@ -66,5 +66,6 @@ impl Coordinator {
         self.repairs.forget(run);
         self.roster.forget(run);
         self.telemetry.remove(&run);
+        self.repeats.remove(&run);
     }
 }

@@ -71,6 +71,7 @@ pub use election::{Election, Swapped};
 use job::{Intent, Job};
 pub use model_info::{HeldScenario, ModelInfo, ModelOrder, open_scenario};
 pub use outbox::{Effect, Effects};
+pub use placement::SPARE_COPIES;
 pub use planning::{Plan, PlanRequest};
 use queue::{Pool, Queue};
 pub use record::{Attempt, Census, NoAnswer, Record, UnusableRecord};
@@ -118,6 +119,8 @@ pub struct Coordinator {
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
+    /// The runs that are being submitted again, each with the ticket that those tries share.
+    repeats: BTreeMap<RunId, tidewarp_catalog::Ticket>,
     /// The hosts that run etcd's members. An operator's etcd has none.
     voters: Vec<Address>,
     replication: Replication,
@@ -168,6 +171,7 @@ impl Coordinator {
             next_look_at_groups: now,
             requests: Vec::new(),
             confirmations: Vec::new(),
+            repeats: BTreeMap::new(),
             voters: Vec::new(),
             answers: Vec::new(),
             succession: succession::Succession::default(),

@@ -93,6 +93,59 @@ fn a_deletion_is_adopted_only_if_it_had_seen_the_submission_and_every_command() 
 }
 
 #[test]
+fn a_command_that_changes_nothing_keeps_a_run_from_a_deletion_that_had_not_seen_it_and_overtakes_nothing() {
+    let commands: [fn(u32) -> Command; 4] = [
+        |_| submission(None),
+        |random| submission(Some(Ticket::new(at_first().heads(), random))),
+        |random| resumption(None, None, Ticket::new(at_first().heads(), random)),
+        |random| resumption(None, None, Ticket::new(Heads::UNKNOWN, random)),
+    ];
+    let witness = |here: &Coordinator| Witness::of(here.record.entry(HISTORY.run).unwrap());
+    for (command, outcome) in
+        commands.into_iter().flat_map(|it| [(it, Outcome::Finished), (it, Outcome::Running)])
+    {
+        let mut here = coordinator(outcome);
+        for random in 0..1100 {
+            let unaware = Command::AdoptDeletion(witness(&here));
+            assert_eq!(refusal(&mut here, command(random)), None);
+            assert_eq!(refusal(&mut here, unaware).unwrap().1, Refusal::Overtaken(HISTORY.run));
+            // As its confirmation would.
+            here.repeats.clear();
+            assert!(random > 900 || witness(&here).covers(here.record.entry(HISTORY.run).unwrap()));
+        }
+        assert!(here.record.encode().len() < 20 << 10);
+        assert_eq!(
+            refusal(&mut here, cancel(HISTORY.run, Ticket::new(Heads::UNKNOWN, 1))).unwrap().1,
+            Refusal::Overtaken(HISTORY.run)
+        );
+        refusal(&mut here, cancel(HISTORY.run, at_first()));
+        assert!(here.record.runs.decisions(HISTORY.run).cancel().is_some());
+    }
+}
+
+#[test]
+fn tries_of_a_submission_leave_one_reminder_until_one_of_them_succeeds() {
+    let mut here = coordinator(Outcome::Finished);
+    for reminders in 1..=2 {
+        (0..3).for_each(|_| assert_eq!(refusal(&mut here, submission(None)), None));
+        assert_eq!(here.record.runs.decisions(HISTORY.run).count(), reminders);
+        let mut written = heartbeat();
+        let position = tidewarp_catalog::Position { lineage: epoch(2).lineage, revision: 99, term: 0 };
+        (written.catalog.position, written.catalog.unwritten) = (Some(position), Some(Vec::new()));
+        for host in HOSTS {
+            here.roster.hear(
+                Duration::ZERO,
+                &host.into(),
+                written.clone(),
+                Some(holdings(&[manifest(2, 50)])),
+            );
+        }
+        here.answer_confirmations(Duration::from_secs(2));
+        assert_eq!(Vec::from_iter(here.answers.drain(..).map(|it| it.2)), [Ok(()), Ok(()), Ok(())]);
+    }
+}
+
+#[test]
 fn a_large_cluster_keeps_a_third_copy_unless_it_is_told_how_many() {
     let has_three = |(machines, leaves_copies): (usize, bool)| {
         let (mut coordinator, (scenario, settings)) = (in_office(record_with(&[])), Default::default());
@@ -262,7 +315,9 @@ fn of_two_resumptions_with_one_ticket_the_second_is_refused_unless_it_asks_for_t
             carry_out(&mut coordinator);
         }
     }
-    assert_eq!(coordinator.record.runs.decisions(HISTORY.run).count(), 1);
+    let settings = SavedSettings::of(&Settings { copies: 3, ..Settings::default() });
+    let first = Ticket::new(at_first().heads(), 1).id_for(&(Some(settings), false));
+    assert!(coordinator.record.runs.decisions(HISTORY.run).has_done(first));
 }
 
 #[test]
