@@ -37,6 +37,24 @@ Of any machines that free one piece, the one that began last therefore has witne
 - **To free an adopted run's links would have made `adopt` and `drain` ask for them again.** That was found by reading. They stay while the old folder does.
 - The first test of decay before a freeing passed with the proof taken out, because the copies had gone before the blow fell. The planted bugs showed that.
 
+## A proof expires
+
+An agent was paused for 6 s while it freed copies, and a holder was wiped meanwhile. On waking it went on, which left one copy for 5 s. The checker had allowed that: it counted a robbed holder for as long as the errand lasted.
+
+| option | why not |
+|---|---|
+| The agent looks at its clock before it hands out the removal | The pause may as well fall later, while the task waits or tidies |
+| Give up the errand when its proof is late | Large pieces take longer than that to read, and would never be freed |
+| Set the pieces aside, prove them again, and then remove them | The last step can be paused too |
+| **The task reads the clock before each removal, and what is left is asked about again** | Built |
+
+A proof lasts a second from the question. A *renewal* only lists the holder's files, so it is quick, and leaves decay since the reading to the scrub. What remains is a holder that is lost within that second,
+a pause between the clock and one removal, and a suspended machine whose clock stands still. The cluster is then where it would be had the holder been lost just after the removal.
+
+The checker held the scenario only to `--copies`, and did not look at zones. Once it demanded the three spare copies, 13 of the first 172 seeds failed, since the agent went by `--copies` too.
+The check of zones then failed 5 seeds of 2,000. A machine that was sick or kept restarting was left out of the manifest, and freed the only copy in its zone. A proof now says where its giver is, and the asker compares.
+It also let a restatement's own keepers stand for the machines in reach. It now adds every sound machine, unless the coordinator is itself disturbed.
+
 ## Whether the checks can fail
 
 `world/surplus.rs` judges each removal by the simulated disks. About a third of all seeds free something.
@@ -44,6 +62,9 @@ Of any machines that free one piece, the one that began last therefore has witne
 | planted bug | caught by |
 |---|---|
 | `free-without-proof`, `prove-without-reading` | `no_copy_is_freed_for_one_that_has_just_vanished_or_decayed` |
+| `free-on-a-stale-proof` | `no_copy_is_freed_on_a_proof_that_has_outlasted_a_pause_and_a_holder` |
+| `free-the-scenarios-spare-copies` | seed 3 |
+| `free-the-last-copy-in-a-zone` | seed 235 |
 | `free-by-an-unrecorded-manifest` | seed 74 |
 | `name-a-holder-without-its-pieces` | seed 18 |
 | `free-what-was-vouched-for` | The agent's own test. The simulator was not tried on it |

@@ -19,6 +19,9 @@ pub enum Mark {
     Repair,
     /// A checkpoint was given other holders, with no epoch of its own.
     Restated,
+    /// A holder has told a machine with a surplus copy that it has its own.
+    ProofGiven,
+    ProofRenewed,
     SurplusFreed,
     Cut,
     Assembly,

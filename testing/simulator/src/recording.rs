@@ -71,7 +71,7 @@ impl Recording {
                 if changed.is_some() {
                     earlier_plans_due += u32::from(task.is_plan());
                 } else {
-                    let result = task.run(&disk, &catalog);
+                    let result = task.run(*now, &disk, &catalog);
                     if result.is_plan() {
                         agent.handle(*now, AgentInput::TaskDone(result));
                     }

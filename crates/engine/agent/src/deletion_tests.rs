@@ -99,7 +99,9 @@ impl Cluster {
                 let to = HOSTS[..self.agents.len()].iter().position(|&host| *host == *to)?;
                 return Some((to, AgentInput::Message { from: HOSTS[at].into(), message }));
             }
-            AgentOutput::BlockingTask(task) => AgentInput::TaskDone(task.run(&self.disks[at], &catalog)),
+            AgentOutput::BlockingTask(task) => {
+                AgentInput::TaskDone(task.run(self.now, &self.disks[at], &catalog))
+            }
             AgentOutput::ReadRegister => AgentInput::RegisterRead(Ok(self.register.clone())),
             AgentOutput::SwapRegister { expected, .. } if expected != self.register => {
                 AgentInput::RegisterSwapped(Ok(Swapped::Conflict(self.register.clone())))

@@ -66,7 +66,7 @@ impl Machine {
             for task in self.tasks.extract_if(.., |_| !self.hangs) {
                 self.disk.reads.set(0);
                 let is_stuck = self.hangs_in_scrubs && task.watcher().is_scrub;
-                let done = task.run(&self.disk, &catalog);
+                let done = task.run(self.now, &self.disk, &catalog);
                 if !is_stuck && (!self.hangs_on_old_files || self.disk.reads.get() <= 1) {
                     self.agent.handle(self.now, AgentInput::TaskDone(done));
                 }
@@ -132,9 +132,10 @@ fn a_write_is_waited_for_as_long_as_it_gets_on() {
                 AgentOutput::BlockingTask(task) if task.bytes_to_write() == Some(1000) => {
                     slow_write = Some(task)
                 }
-                AgentOutput::BlockingTask(task) => {
-                    machine.agent.handle(machine.now, AgentInput::TaskDone(task.run(&machine.disk, &catalog)))
-                }
+                AgentOutput::BlockingTask(task) => machine.agent.handle(
+                    machine.now,
+                    AgentInput::TaskDone(task.run(machine.now, &machine.disk, &catalog)),
+                ),
                 AgentOutput::Send {
                     message: Message::ToCoordinator { body: ToCoordinator::Headway, .. },
                     ..

@@ -688,7 +688,7 @@ impl Agent {
                 self.holdings.add_manifest(manifest);
                 self.check_share(manifest.run());
             }
-            TaskOutput::Tidied { run, removed } => {
+            TaskOutput::Tidied { run, removed, .. } => {
                 self.holdings.remove_manifests(*run, removed);
                 if let Some(position) = self.tidying.iter().position(|other| other == run) {
                     self.tidying.swap_remove(position);

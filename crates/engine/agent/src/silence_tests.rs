@@ -168,7 +168,7 @@ fn a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same() {
             tasks.extend(if let AgentOutput::BlockingTask(task) = output { Some(task) } else { None });
         }
         let Some(task) = tasks.pop() else { break };
-        agent.handle(Duration::ZERO, AgentInput::TaskDone(task.run(&disk, &catalog)));
+        agent.handle(Duration::ZERO, AgentInput::TaskDone(task.run(Duration::ZERO, &disk, &catalog)));
     }
     assert!(!disk.list().unwrap().iter().any(|name| name.ends_with(".scenario")));
 }

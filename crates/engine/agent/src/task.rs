@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tidewarp_catalog::files::{self, Stored, Written};
 use tidewarp_checkpoint::{
@@ -95,10 +96,11 @@ pub(crate) enum Task {
         /// Whether to read even those that this process has found intact before.
         is_thorough: bool,
     },
-    /// Tidies, and removes these pieces too.
+    /// Tidies, and removes these pieces too, until their proof expires.
     Free {
         manifest: Arc<Manifest>,
         surplus: Vec<PieceId>,
+        expires: Duration,
     },
     Discard(HistoryId),
     TestDisk {
@@ -152,6 +154,8 @@ pub(crate) enum TaskOutput {
     Tidied {
         run: RunId,
         removed: Vec<CheckpointId>,
+        /// The surplus pieces whose proof had expired.
+        left: Vec<PieceId>,
     },
     DiskFault {
         fault: DiskFault,
@@ -276,14 +280,22 @@ impl BlockingTask {
         if let Task::MakePart(merge) = &self.task { merge.memory_bytes() } else { 0 }
     }
 
-    /// With no bound on the memory.
-    pub fn run(self, disk: &dyn Storage, catalog: &Catalog) -> TaskResult {
-        self.run_with(disk, &Unbounded, catalog)
+    /// In an instant, and with no bound on the memory.
+    pub fn run(self, now: Duration, disk: &dyn Storage, catalog: &Catalog) -> TaskResult {
+        self.run_with(&|| now, disk, &Unbounded, catalog)
     }
 
-    pub fn run_with(self, disk: &dyn Storage, spool: &dyn Spool, catalog: &Catalog) -> TaskResult {
+    /// `clock` is the agent's.
+    pub fn run_with(
+        self,
+        clock: &dyn Fn() -> Duration,
+        disk: &dyn Storage,
+        spool: &dyn Spool,
+        catalog: &Catalog,
+    ) -> TaskResult {
         let (bytes_written, manifest_of) = (self.bytes_to_write(), self.manifest_of());
-        let output = self.headway.watch(|| perform(self.task, self.epoch, PieceStore(disk), spool, catalog));
+        let output =
+            self.headway.watch(|| perform(self.task, self.epoch, clock, PieceStore(disk), spool, catalog));
         TaskResult {
             epoch: self.epoch,
             bytes_written,
@@ -297,6 +309,7 @@ impl BlockingTask {
 fn perform(
     task: Task,
     epoch: EpochId,
+    clock: &dyn Fn() -> Duration,
     store: PieceStore,
     spool: &dyn Spool,
     catalog: &Catalog,
@@ -353,6 +366,7 @@ fn perform(
         Task::Tidy { manifest, completeness } => TaskOutput::Tidied {
             run: manifest.run(),
             removed: store.tidy(&manifest, completeness).unwrap_or_default(),
+            left: Vec::new(),
         },
         Task::List(run) => TaskOutput::Listed(store.contents_of(run)?),
         Task::Vouch { pieces, is_thorough } => {
@@ -365,7 +379,7 @@ fn perform(
             });
             TaskOutput::Vouched { intact, flawed }
         }
-        Task::Free { manifest, surplus } => {
+        Task::Free { manifest, mut surplus, expires } => {
             // A stopped run may list pieces that are lost, and another disk may have a further checkpoint of a queued one.
             let completeness = match manifest.outcome {
                 Outcome::Finished => Completeness::Complete,
@@ -373,12 +387,15 @@ fn perform(
                 Outcome::Stopped { .. } => Completeness::Incomplete,
             };
             let removed = store.tidy(&manifest, completeness).unwrap_or_default();
-            surplus.iter().for_each(|piece| _ = store.0.delete(&piece.to_string()));
-            TaskOutput::Tidied { run: manifest.run(), removed }
+            // The process may be paused at any point, so the clock is read for each piece.
+            while let Some(piece) = surplus.pop_if(|_| clock() < expires) {
+                store.0.delete(&piece.to_string()).ok();
+            }
+            TaskOutput::Tidied { run: manifest.run(), removed, left: surplus }
         }
         Task::Discard(history) => {
             store.discard(history).ok();
-            TaskOutput::Tidied { run: history.run, removed: Vec::new() }
+            TaskOutput::Tidied { run: history.run, removed: Vec::new(), left: Vec::new() }
         }
         Task::KeepCatalog { stored, runs, has_room } => {
             TaskOutput::CatalogKept(files::write_somehow(store.0, &stored, &runs, has_room))

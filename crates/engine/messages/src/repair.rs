@@ -56,13 +56,19 @@ pub enum Want {
     Piece(PieceId),
     /// That these are read from the device, and found intact.
     Proof(Vec<PieceId>),
+    /// That they are still there, once a proof has expired. They need not be read again.
+    Renewal(Vec<PieceId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Gift {
     Manifest(Arc<Manifest>),
     Piece(PieceId, Parcel),
-    Proof,
+    /// With where the giver is.
+    Proof {
+        zone: Option<Arc<str>>,
+        chassis: u128,
+    },
     Refusal,
 }
 

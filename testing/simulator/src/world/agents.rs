@@ -1,5 +1,6 @@
 //! Feeds the agents, and carries out what they say, as the real process does.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,7 +71,8 @@ impl World<'_> {
         machine.disk.set_full(self.now < machine.full_until);
         machine.disk.set_epoch(self.checker.epochs());
         let before = task.changes_catalog().then(|| machine.disk.catalog());
-        let result = machine.with_its_disk(self.now, |disk| task.run(disk, &self.catalog));
+        let age = machine.agent.as_ref().map_or(Duration::MAX, |agent| self.now - agent.born);
+        let result = machine.with_its_disk(self.now, |disk| task.run(age, disk, &self.catalog));
         let removed = machine.disk.take_removed();
         self.check_removals(id, &removed);
         assert!(
@@ -95,12 +97,20 @@ impl World<'_> {
         self.mark(Mark::Restated);
         if manifest.run() == RUN {
             let keepers = manifest.scenario.holders.iter().map(|it| machine_at(it));
-            self.checker.members.insert(manifest.id.epoch, keepers.collect());
+            let members = BTreeSet::from_iter(keepers.chain(self.machines_in_reach()));
+            self.checker.members.insert(manifest.id.epoch, members.into_iter().collect());
             self.checker.note_manifest(manifest);
         } else {
             self.checker.other_manifests.insert((manifest.run(), manifest.id), manifest.clone());
         }
         self.enter_phase(Mark::ManifestSent, manifest.id.epoch, manifest.gvt);
+    }
+
+    /// Those that the coordinator has no excuse for overlooking, whichever it names.
+    fn machines_in_reach(&self) -> impl Iterator<Item = MachineId> {
+        let coordinator = self.register.record.as_ref().map(|record| machine_at(&record.coordinator));
+        let hears_all = coordinator.is_some_and(|it| self.is_sound(&self.machines[it]));
+        self.sound_machines().filter(move |_| hears_all).map(|it| machine_at(&it.address))
     }
 
     fn carry_out(&mut self, life: Life) {

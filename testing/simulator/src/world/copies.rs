@@ -183,7 +183,7 @@ impl World<'_> {
         self.zones_of(self.survivors().into_iter()).min(manifest.settings.copies as usize)
     }
 
-    fn zones_of(&self, machines: impl Iterator<Item = MachineId>) -> usize {
+    pub(super) fn zones_of(&self, machines: impl Iterator<Item = MachineId>) -> usize {
         BTreeSet::from_iter(machines.map(|id| self.plan.zone_of(id))).len()
     }
 }

@@ -50,8 +50,7 @@ impl World<'_> {
                     || was_never_listed && piece.kind == PieceKind::Scenario)
                     && in_use.is_empty();
                 freed += u64::from(!is_replaced);
-                is_replaced
-                    || self.copies_beside(machine, piece) >= *self.copies_of(piece.history.run).start()
+                is_replaced || self.is_surplus(machine, piece)
             } else if name.ends_with(".manifest") {
                 let mut known = checker.manifests.values().chain(checker.other_manifests.values());
                 let old = known.find(|old| *name == manifest_name(old.run(), old.id)).expect("it was sent");

@@ -194,3 +194,23 @@ fn no_copy_is_freed_for_one_that_has_just_vanished_or_decayed() {
         after_a_return(seed, Some((fault, 4, 23_000, 1)));
     }
 }
+
+/// The machine that has returned is paused while its proofs are on their way, or its removals wait for its disk.
+#[test]
+fn no_copy_is_freed_on_a_proof_that_has_outlasted_a_pause_and_a_holder() {
+    let mut stale = 0;
+    for (seed, delay) in (1..=12).zip([0, 2, 4].into_iter().cycle()) {
+        let blows = [
+            (Fault::PowerCut, 1, 90_000, 20_000),
+            (Fault::StolenTime, 0, 24_000, 1),
+            (Fault::PausedAgent, 1, delay, 2500),
+            (Fault::EmptyDisk, 4, 2400, 10_000),
+            (Fault::StolenTime, 0, 60_000, 1),
+        ];
+        let story = finish_after(seed, 6, &blows, |plan| {
+            (plan.settings.workers, plan.faults[2].after) = (Some(6), Some(Mark::ProofGiven));
+        });
+        stale += usize::from(story.marks.contains_key(&Mark::ProofRenewed));
+    }
+    assert!(stale >= 3, "only {stale} pauses outlasted a proof");
+}

@@ -158,9 +158,9 @@ impl Driver {
                     AgentInput::WorkersSeen { epoch, usages: io.workers.usages(epoch) },
                 ),
                 AgentOutput::BlockingTask(task) => match task.model_order() {
-                    Some((epoch, _)) => self.builds.push((epoch, io.build_model(task))),
+                    Some((epoch, _)) => self.builds.push((epoch, io.build_model(self.began, task))),
                     None => {
-                        let done = io.performer().perform(task);
+                        let done = io.performer(self.began).perform(task);
                         io.tell_when_done(async { AgentInput::TaskDone(done.await) });
                     }
                 },
@@ -203,9 +203,9 @@ fn is_for_coordinator(event: &Event) -> bool {
 }
 
 impl Io {
-    fn build_model(&self, task: BlockingTask) -> AbortHandle {
+    fn build_model(&self, began: Instant, task: BlockingTask) -> AbortHandle {
         let (handle, builders) = (self.handle.clone(), self.builders.clone());
-        let performer = self.performer();
+        let performer = self.performer(began);
         let build = async move {
             let (epoch, order) = task.model_order().expect("the task is to build a model");
             let result = match builders.build(order).await {
@@ -217,9 +217,9 @@ impl Io {
         self.transfer.spawn(build).abort_handle()
     }
 
-    fn performer(&self) -> Performer {
+    fn performer(&self, began: Instant) -> Performer {
         let (tasks, disk, catalog) = (self.tasks.clone(), self.disk.clone(), self.catalog.clone());
-        Performer { tasks, disk, spool: self.handle.spool.clone(), catalog }
+        Performer { began, tasks, disk, spool: self.handle.spool.clone(), catalog }
     }
 
     fn tell_when_done(&self, work: impl Future<Output = AgentInput> + Send + 'static) {
@@ -229,6 +229,7 @@ impl Io {
 }
 
 struct Performer {
+    began: Instant,
     tasks: Runtime,
     disk: SharedStorage,
     spool: RealSpool,
@@ -237,12 +238,12 @@ struct Performer {
 
 impl Performer {
     async fn perform(self, task: BlockingTask) -> TaskResult {
-        let Self { tasks, disk, spool, catalog } = self;
+        let Self { began, tasks, disk, spool, catalog } = self;
         let _room = match task.memory_bytes() {
             0 => None,
             bytes => Some(spool.room_to_work(bytes).await),
         };
-        let done = tasks.spawn_blocking(move || task.run_with(&*disk, &spool, &catalog));
+        let done = tasks.spawn_blocking(move || task.run_with(&|| began.elapsed(), &*disk, &spool, &catalog));
         // The state machine would wait for ever on a task that panicked. A dead agent is recovered from.
         done.await.unwrap_or_else(|_| std::process::exit(1))
     }

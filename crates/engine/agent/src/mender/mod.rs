@@ -3,6 +3,9 @@
 //! **A piece is freed only if enough other machines have read it since the errand began, and this machine has vouched for it to
 //! nobody meanwhile.** So of all the machines that free a piece, the one that began last has witnesses that keep theirs.
 //! That holds whatever the orders say, and however late they come.
+//!
+//! **A proof expires** [`timing::PROOF_LIFE`] after it was asked for, by this machine's clock, since a holder may lose its disk while
+//! this one is paused. The holders are then asked again for what is left.
 
 mod serving;
 #[cfg(test)]
@@ -14,6 +17,8 @@ use std::time::Duration;
 
 use serving::Serving;
 use tidewarp_checkpoint::{Address, Contents, EpochId, FileId, Manifest, PieceId, RunId};
+use tidewarp_coordinator::SPARE_COPIES;
+use tidewarp_messages::copysets::{Site, Spread};
 use tidewarp_messages::repair::{Gift, Order, Repair, Step, Want};
 use tidewarp_messages::{Message, Post, ToCoordinator, timing, validation};
 
@@ -22,6 +27,8 @@ use crate::{Agent, AgentOutput};
 
 /// So many of an errand's pieces are on their way, or being written.
 const MOST_PIECES_AT_ONCE: usize = 4;
+/// An errand fails once so many proofs in a row have expired unused. The first often does, since it reads every piece.
+const MOST_EXPIRIES: u32 = 3;
 
 #[derive(Default)]
 pub struct Mender {
@@ -66,11 +73,19 @@ enum Stage {
     },
     Writing(Arc<Manifest>),
     Listing(Arc<Manifest>),
-    Proving {
-        manifest: Arc<Manifest>,
-        surplus: Vec<PieceId>,
-    },
-    Removing,
+    Proving(Freeing),
+    Removing(Freeing),
+}
+
+#[derive(Clone)]
+struct Freeing {
+    manifest: Arc<Manifest>,
+    /// Each piece that is to go, with the machines that must prove that they have it.
+    surplus: BTreeMap<PieceId, BTreeSet<Address>>,
+    /// The zone and the chassis of each that has.
+    sites: BTreeMap<Address, (Option<Arc<str>>, u128)>,
+    expires: Duration,
+    expiries: u32,
 }
 
 /// What an errand does next, unless it has failed.
@@ -91,6 +106,20 @@ impl Mender {
     pub fn hear(&mut self, now: Duration, from: Option<&Address>) {
         let is_awaited = |it: &&mut Errand| from.is_none_or(|from| it.awaited.contains(from));
         self.errands.values_mut().filter(is_awaited).for_each(|errand| errand.heard_at = now);
+    }
+}
+
+impl Freeing {
+    /// Spares the pieces that would lie less far apart without this machine, and says whether there are any. The manifest
+    /// passes over a machine that is sick, but its copy may be the only one in its zone.
+    fn keep_what_widens(&mut self, here: Site) -> bool {
+        let (copies, before) = (self.manifest.settings.copies as usize, self.surplus.len());
+        self.surplus.retain(|_, others| {
+            let sites = others.iter().map(|it| &self.sites[it]);
+            let sites = sites.map(|(zone, chassis)| Site { zone: zone.as_deref(), chassis: *chassis });
+            Spread::of(copies, sites.clone()) >= Spread::of(copies, sites.chain([here]))
+        });
+        self.surplus.len() < before
     }
 }
 
@@ -116,7 +145,7 @@ impl Agent {
                 self.mender.hear(now, Some(from));
                 self.advance_errand(number, |agent, errand| {
                     errand.awaited.swap_remove(errand.awaited.iter().position(|it| it == from)?);
-                    agent.take_gift(errand, gift)
+                    agent.take_gift(errand, from, gift)
                 });
             }
             Repair::Wait => self.mender.hear(now, Some(from)),
@@ -140,7 +169,11 @@ impl Agent {
             Purpose::Request { asker, run, number, piece } => self.answer(&asker, run, number, piece, output),
             Purpose::Removal(run, number) => {
                 self.mender.serving.note_removed(run);
-                self.advance_errand(number, |_, _| Some(Progress::Done));
+                let left = if let TaskOutput::Tidied { left, .. } = output { left } else { Vec::new() };
+                if !left.is_empty() && !self.catalog.is_deleted(run) {
+                    self.holdings.set_surplus(run, true);
+                }
+                self.advance_errand(number, |agent, errand| agent.renew_proofs(now, errand, left));
             }
         }
     }
@@ -195,15 +228,18 @@ impl Agent {
         self.outbox.push(task.for_repair(epoch, Purpose::Errand(errand.number)));
     }
 
-    fn take_gift(&mut self, errand: &mut Errand, gift: Gift) -> Next {
-        match (gift, &errand.stage) {
+    fn take_gift(&mut self, errand: &mut Errand, from: &Address, gift: Gift) -> Next {
+        match (gift, &mut errand.stage) {
             (Gift::Manifest(manifest), Stage::Reading) => self.take_manifest(errand, manifest),
             (Gift::Piece(piece, bytes), Stage::Filling { .. }) if piece.history.run == errand.order.run => {
                 self.holdings.set_surplus(errand.order.run, true);
                 self.start(errand, Task::Keep { piece, bytes });
                 Some(Progress::GoesOn)
             }
-            (Gift::Proof, Stage::Proving { .. }) => self.remove_if_proved(errand),
+            (Gift::Proof { zone, chassis }, Stage::Proving(freeing)) => {
+                freeing.sites.insert(from.clone(), (zone, chassis));
+                self.remove_if_proved(errand)
+            }
             _ => None,
         }
     }
@@ -233,7 +269,7 @@ impl Agent {
             (TaskOutput::ManifestKept(_), _) => return Some(Progress::Done),
             (TaskOutput::Listed(contents), Stage::Listing(manifest)) => {
                 let manifest = manifest.clone();
-                return self.ask_for_proofs(now, errand, manifest, &contents);
+                return self.begin_freeing(now, errand, manifest, &contents);
             }
             _ => return None,
         }
@@ -287,7 +323,7 @@ impl Agent {
         Some(Progress::GoesOn)
     }
 
-    fn ask_for_proofs(
+    fn begin_freeing(
         &mut self,
         now: Duration,
         errand: &mut Errand,
@@ -299,24 +335,57 @@ impl Agent {
         (disk.unreadable.is_empty() && disk.manifests.iter().all(|&(_, id)| id <= manifest.id))
             .then_some(())?;
         let is_witness = disk.manifests.contains(&(manifest.run(), manifest.id));
-        let (mut surplus, mut proofs) = (Vec::new(), BTreeMap::<Address, Vec<PieceId>>::new());
+        let mut surplus = BTreeMap::new();
         for piece in
             manifest.kept_pieces().filter(|it| disk.pieces.contains(&it.id) && !it.holders.contains(here))
         {
             let is_scenario = piece.id == manifest.scenario.id;
-            let others = BTreeSet::from_iter(if is_scenario { keepers } else { &piece.holders });
+            let others =
+                BTreeSet::from_iter(if is_scenario { keepers } else { &piece.holders }.iter().cloned());
             let stays = (is_scenario && is_witness)
                 || others.contains(here)
                 || self.mender.linked.contains(&manifest.run());
-            if !stays && others.len() >= manifest.settings.copies as usize {
-                surplus.push(piece.id);
-                others.into_iter().for_each(|other| proofs.entry(other.clone()).or_default().push(piece.id));
+            let spares = if is_scenario { SPARE_COPIES } else { 0 };
+            if !stays && others.len() >= manifest.settings.copies as usize + spares {
+                surplus.insert(piece.id, others);
             }
         }
-        proofs
+        self.ask_for_proofs(
+            now,
+            errand,
+            Freeing { manifest, surplus, sites: BTreeMap::new(), expires: now, expiries: 0 },
+            Want::Proof,
+        )
+    }
+
+    fn renew_proofs(&mut self, now: Duration, errand: &mut Errand, left: Vec<PieceId>) -> Next {
+        let Stage::Removing(old) = &errand.stage else { return None };
+        if left.is_empty() {
+            return Some(Progress::Done);
+        }
+        let expiries = if left.len() < old.surplus.len() { 0 } else { old.expiries + 1 };
+        (expiries < MOST_EXPIRIES).then_some(())?;
+        let surplus = left.into_iter().map(|piece| (piece, old.surplus[&piece].clone())).collect();
+        let freeing =
+            Freeing { manifest: old.manifest.clone(), surplus, sites: BTreeMap::new(), expiries, ..*old };
+        self.ask_for_proofs(now, errand, freeing, Want::Renewal)
+    }
+
+    fn ask_for_proofs(
+        &mut self,
+        now: Duration,
+        errand: &mut Errand,
+        freeing: Freeing,
+        want: fn(Vec<PieceId>) -> Want,
+    ) -> Next {
+        let mut questions = BTreeMap::<_, Vec<PieceId>>::new();
+        for (&piece, others) in &freeing.surplus {
+            others.iter().for_each(|other| questions.entry(other).or_default().push(piece));
+        }
+        questions
             .into_iter()
-            .for_each(|(other, pieces)| errand.ask(now, &other, Want::Proof(pieces), &mut self.outbox));
-        errand.stage = Stage::Proving { manifest, surplus };
+            .for_each(|(other, pieces)| errand.ask(now, other, want(pieces), &mut self.outbox));
+        errand.stage = Stage::Proving(Freeing { expires: now + timing::PROOF_LIFE, ..freeing });
         self.remove_if_proved(errand)
     }
 
@@ -324,18 +393,22 @@ impl Agent {
         if !errand.awaited.is_empty() {
             return Some(Progress::GoesOn);
         }
-        let Stage::Proving { manifest, surplus } = std::mem::replace(&mut errand.stage, Stage::Removing)
-        else {
-            return None;
-        };
+        let Stage::Proving(freeing) = &mut errand.stage else { return None };
+        let is_wanted_here = freeing
+            .keep_what_widens(Site { zone: self.config.zone.as_deref(), chassis: self.config.chassis });
+        let (manifest, expires) = (freeing.manifest.clone(), freeing.expires);
+        let surplus = Vec::from_iter(freeing.surplus.keys().copied());
+        errand.stage = Stage::Removing(freeing.clone());
         surplus.iter().all(|piece| !errand.vouched_for.contains(piece)).then_some(())?;
         let run = manifest.run();
         self.tidying.push(run);
         self.mender.serving.note_removal(run, &surplus);
         self.holdings.note_freed(run, &surplus);
+        self.holdings.set_surplus(run, is_wanted_here);
         self.outbox.push(AgentOutput::Published(manifest.clone()));
         self.outbox.push(
-            Task::Free { manifest, surplus }.for_repair(self.epoch, Purpose::Removal(run, errand.number)),
+            Task::Free { manifest, surplus, expires }
+                .for_repair(self.epoch, Purpose::Removal(run, errand.number)),
         );
         Some(Progress::GoesOn)
     }

@@ -37,6 +37,7 @@ impl Serving {
 impl Agent {
     pub(super) fn serve(&mut self, asker: &Address, run: RunId, number: u64, want: Want) {
         let (is_draining, serving) = (self.is_draining(), &mut self.mender.serving);
+        let is_thorough = matches!(want, Want::Proof(_));
         let task = match want {
             Want::Manifest(id) => Task::ReadManifest { run, id },
             Want::Piece(piece) => {
@@ -44,7 +45,7 @@ impl Agent {
                 *serving.owed.entry(asker.clone()).or_default() += 1;
                 return serving.copier.order(piece, asker.clone());
             }
-            Want::Proof(pieces) => {
+            Want::Proof(pieces) | Want::Renewal(pieces) => {
                 let is_going = |piece| serving.going.get(&run).is_some_and(|it| it.contains(piece));
                 if is_draining || pieces.iter().any(is_going) {
                     return self
@@ -53,7 +54,7 @@ impl Agent {
                 }
                 let errands = self.mender.errands.values_mut().filter(|it| it.order.run == run);
                 errands.for_each(|errand| errand.vouched_for.extend(&pieces));
-                Task::Vouch { pieces, is_thorough: true }
+                Task::Vouch { pieces, is_thorough }
             }
         };
         *serving.owed.entry(asker.clone()).or_default() += 1;
@@ -78,7 +79,9 @@ impl Agent {
                 serving.copier.note_read(&mut bytes);
                 Gift::Piece(piece, bytes)
             }
-            TaskOutput::Vouched { flawed, .. } if flawed.is_empty() => Gift::Proof,
+            TaskOutput::Vouched { flawed, .. } if flawed.is_empty() => {
+                Gift::Proof { zone: self.config.zone.clone(), chassis: self.config.chassis }
+            }
             _ => {
                 if let Some(piece) = piece {
                     serving.copier.note_read(&mut Parcel::from(Vec::new()));

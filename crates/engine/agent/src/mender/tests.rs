@@ -8,9 +8,10 @@ use tidewarp_messages::LeaderHeartbeat;
 use super::*;
 use crate::{AgentInput, Saved};
 
-const NOW: Duration = Duration::ZERO;
-
 struct Machine {
+    now: Duration,
+    /// How long it is paused before each task.
+    pause: Duration,
     agent: Agent,
     disk: Files,
     part: PieceId,
@@ -28,9 +29,10 @@ impl Machine {
         manifest.pieces_mut().for_each(|it| it.holders = vec!["b".into(), "c".into()]);
         manifest.pieces().for_each(|piece| PieceStore(&disk).keep_piece(piece.id, b"").unwrap());
         PieceStore(&disk).keep_manifest(&manifest).unwrap();
-        let agent = Agent::new(config(), Saved::read(&disk, &"a".into()).unwrap(), NOW);
-        let mut machine = Self { agent, disk, part: manifest.parts[0][0].piece.id, number: 0 };
-        input.into_iter().for_each(|input| machine.agent.handle(NOW, input));
+        let (now, pause) = Default::default();
+        let agent = Agent::new(config(), Saved::read(&disk, &"a".into()).unwrap(), now);
+        let mut machine = Self { now, pause, agent, disk, part: manifest.parts[0][0].piece.id, number: 0 };
+        input.into_iter().for_each(|input| machine.agent.handle(now, input));
         let heartbeat = LeaderHeartbeat {
             term: 1,
             incarnation: 1,
@@ -51,11 +53,13 @@ impl Machine {
 
     fn hear(&mut self, from: &str, message: Message) {
         let catalog: Catalog = Arc::new(|_| unreachable!("no run has work"));
-        self.agent.handle(NOW, AgentInput::Message { from: from.into(), message });
+        self.agent.handle(self.now, AgentInput::Message { from: from.into(), message });
         while let Some(output) = self.agent.poll_output() {
             match output {
                 AgentOutput::BlockingTask(task) => {
-                    self.agent.handle(NOW, AgentInput::TaskDone(task.run(&self.disk, &catalog)))
+                    self.now += self.pause;
+                    self.agent
+                        .handle(self.now, AgentInput::TaskDone(task.run(self.now, &self.disk, &catalog)))
                 }
                 AgentOutput::Send { message: Message::Repair(Repair::Ask { number, .. }), .. } => {
                     self.number = number
@@ -65,7 +69,7 @@ impl Machine {
         }
     }
 
-    fn keeps_it_after(mut self, answers: &[(&str, Gift)]) -> bool {
+    fn keeps_it_after(&mut self, answers: &[(&str, Gift)]) -> bool {
         for (from, gift) in answers.iter().cloned() {
             self.hear(from, Message::Repair(Repair::Give { run: HISTORY.run, number: self.number, gift }));
         }
@@ -73,14 +77,32 @@ impl Machine {
     }
 }
 
-const BOTH: [(&str, Gift); 2] = [("b", Gift::Proof), ("c", Gift::Proof)];
+const PROOF: Gift = Gift::Proof { zone: None, chassis: 0 };
+const BOTH: [(&str, Gift); 2] = [("b", PROOF), ("c", PROOF)];
 
 #[test]
 fn a_piece_goes_only_once_each_of_its_holders_has_proved_it_for_this_errand() {
     assert!(!Machine::told_to_free().keeps_it_after(&BOTH));
-    assert!(Machine::told_to_free().keeps_it_after(&[("b", Gift::Proof), ("b", Gift::Proof)]));
-    assert!(Machine::told_to_free().keeps_it_after(&[("b", Gift::Refusal), ("c", Gift::Proof)]));
+    assert!(Machine::told_to_free().keeps_it_after(&[("b", PROOF), ("b", PROOF)]));
+    assert!(Machine::told_to_free().keeps_it_after(&[("b", Gift::Refusal), ("c", PROOF)]));
     assert!(Machine { number: 7, ..Machine::told_to_free() }.keeps_it_after(&BOTH));
+}
+
+#[test]
+fn a_proof_that_has_outlasted_a_pause_frees_nothing_until_it_is_renewed() {
+    for (renewal, stays) in [(PROOF, false), (Gift::Refusal, true)] {
+        let mut machine = Machine { pause: timing::PROOF_LIFE, ..Machine::told_to_free() };
+        assert!(machine.keeps_it_after(&BOTH));
+        machine.pause = Duration::ZERO;
+        assert_eq!(machine.keeps_it_after(&[("b", PROOF), ("c", renewal)]), stays);
+    }
+}
+
+#[test]
+fn a_piece_stays_if_its_other_copies_share_a_zone_that_this_one_may_be_outside() {
+    let proof = |zone: &str| Gift::Proof { zone: Some(zone.into()), chassis: 0 };
+    assert!(Machine::told_to_free().keeps_it_after(&[("b", proof("east")), ("c", proof("east"))]));
+    assert!(!Machine::told_to_free().keeps_it_after(&[("b", proof("east")), ("c", proof("west"))]));
 }
 
 #[test]
