@@ -126,6 +126,12 @@ that could be put on probation was. Forty machines in the simulator show it (`ki
 | And only if such machines are a sixth of all | Four were left out later. The veterans had outlived the lapses, which were then shared among the few young machines |
 | **And a lapse is shared among those that were at risk when it happened** | None. The six machines of the other tests fare as before |
 
+## The coordinator's own silence
+
+In seed 10002153 the coordinator was cut off for 153 ms. Resent packets made that over 300 ms for some machines, which so had a lapse, and after the next failure the run had three machines of five.
+A time in which no machine at all was heard is now taken off each one's lateness, as a pause of the coordinator's process already was. The case is `brief-cut-of-the-coordinator-shrinks-a-run`.
+A coordinator whose network is slow, and never silent, still distrusts sound machines.
+
 ## A false alarm with 16M LPs
 
 It was seen once, on memory that the machine had never touched, and six more calm runs of 13M and 16M LPs did not show it. An agent reads its workers' state on the thread that sends its heartbeats,

@@ -163,14 +163,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Rival columns of counts, totals that disagree, wrapped headings, trips with no route that a sample hid, and the rates of vans are [mended](stated-readings.md#later-misreadings).
 - The leads about headings, modes, lanes and uses were all confirmed, and are [mended](stated-readings.md): each such table is now read rightly, or refused with a draft.
 
-## An allotment shrinks after a brief cut
-
-The simulator's seed 10002153 fails with "had 6 machines, and now has {3, 4, 5}", both before and after [mending](mending.md) was built. The coordinator is cut from its peers for 153 ms, and another machine then starts another build.
-It has the message of `a_run_should_keep_its_size_under_a_slow_coordinator`, and was not looked into further.
-
-**Copies and adoption, both seen**
-- `adopt` deletes a finished run that the other cluster deleted, even after a plain `resume` or a repeated submission here was acknowledged. Neither writes a command. The dry run warns, and the reference now says so.
-- An agent was paused for 6 s while it freed surplus copies, and a holder was wiped meanwhile. On waking it went on, which left one copy for 5 s. That was in one try of seven. A proof should expire.
+**Adoption**
 - The clients of `211d5a8e` cannot read `deleted_there` in a list of foreign runs, by reading.
 
 **A ranking on 100 machines, seen once**

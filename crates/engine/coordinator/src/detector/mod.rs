@@ -6,6 +6,7 @@ mod lapses;
 mod lateness;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use lapses::Lapses;
@@ -17,6 +18,10 @@ use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment};
 pub struct Detector {
     machines: BTreeMap<Address, Machine>,
     last_tick: Duration,
+    own_address: Address,
+    /// When any other machine last gave a sign of life, and the last span in which none did though all should have.
+    others_heard_at: Duration,
+    deafness: Range<Duration>,
     /// How often a machine has come, gone, or changed its condition.
     pub changes: u64,
     /// Epochs that have failed in a row.
@@ -73,6 +78,9 @@ impl Detector {
         Self {
             machines: BTreeMap::new(),
             last_tick: now,
+            own_address: config.address.clone(),
+            others_heard_at: now,
+            deafness: now..now,
             changes: 0,
             failures: 0,
             failing_since: now,
@@ -144,9 +152,17 @@ impl Detector {
     }
 
     fn note_lapse(&mut self, now: Duration, machine: &Address, old: Option<&Machine>, incarnation: u64) {
+        if *machine != self.own_address {
+            let silence = std::mem::replace(&mut self.others_heard_at, now)..now;
+            if now > silence.start + self.heartbeat_interval().usual() {
+                self.deafness = silence;
+            }
+        }
         let Some(old) = old else { return self.lapses.note_arrival(now, machine) };
         let (is_same_process, late_by) = (old.incarnation == incarnation, old.late_by(now));
-        if !old.is_alive || !is_same_process || late_by >= timing::LEAST_LAPSE {
+        // A time in which no machine was heard tells of the coordinator's own network, and of none of them.
+        let excused = self.deafness.end.saturating_sub(self.deafness.start.max(old.heard_at));
+        if !old.is_alive || !is_same_process || late_by >= timing::LEAST_LAPSE + excused {
             self.lapses.note_lapse(old.heard_at, machine);
             self.lapses.note_return(now, machine, is_same_process);
         }
@@ -170,6 +186,9 @@ impl Detector {
         for member in members {
             if let Some(machine) = self.machines.get_mut(member).filter(|machine| machine.is_alive) {
                 machine.heard_at = machine.heard_at.max(at);
+                if *member != self.own_address {
+                    self.others_heard_at = self.others_heard_at.max(at);
+                }
             }
         }
     }
