@@ -1122,4 +1122,13 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 |---|---|---|
 | `a_study_whose_agents_have_lost_an_input_stops_until_it_is_told_to_recompute` | A stop, and the right digest after `--recompute` | The right digest from a plain `resume`, after the same loss |
 | `test_work_whose_inputs_are_lost_stops_or_is_right_and_can_be_computed_again` | The right answer, with `--recompute` if need be | The right answer, with no further command |
-| `test_work_whose_inputs_are_lost_goes_on_and_is_right` gave 180 s for going on and for all the rest of the work. A calibration on crowded cores ran out of that, after a minute's silence and then steady runs | **Looser in total time** than that. The test of `211d5a8e` gave 180 s to stop or finish, and then 300 s for `resume --recompute` if it had stopped | It gives 180 s for going on, and 180 s for the rest. Why a cluster that has lost every disk is silent for a minute was not looked into |
+
+`test_work_whose_inputs_are_lost_goes_on_and_is_right` had two limits of 180 s for a time, because a cluster that had lost every disk could be silent for a minute. The command was seeking a finished run's part for its whole patience,
+though the cluster had said that it knew of no such run. That answer now ends the search, and the test has its one limit again.
+
+## Pauses and reminders, yet to be read by someone else
+
+| test | what it demanded | now |
+|---|---|---|
+| The register's tests that send SIGSTOP | They went on as soon as the signal was sent. One thread takes it, and the rest run until that one has a core: on crowded cores 397 of 408 processes had not stopped at the first look. So a declaration "during a stall" was answered in 20 ms, once in 96 tries | The same, once every thread has stopped |
+| `of_two_resumptions_with_one_ticket_the_second_is_refused_unless_it_asks_for_the_same` | One command is entered | The first is the only head, and is carried out. The other leaves a [reminder](adopted-deletions.md#commands-that-change-nothing), which is counted |

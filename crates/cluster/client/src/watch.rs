@@ -118,9 +118,13 @@ impl Watch {
                 return Err(Error::Stopped(self.run.deletion()));
             }
             // Since its end the run may have been resumed, which replaces a tail, or have had its copies moved.
-            if manifest.outcome != Outcome::Running
-                && let Ok(latest) = self.run.manifest_if_at_hand().await
-            {
+            let latest = match manifest.outcome {
+                Outcome::Running => None,
+                _ => Some(self.run.manifest_if_at_hand().await),
+            };
+            // A cluster says so only once it has heard from every machine, so no holder is left to wait for.
+            let is_forgotten = matches!(latest, Some(Err(Error::NotFound(_))));
+            if let Some(Ok(latest)) = latest {
                 let latest = check_succession(&manifest, latest)?;
                 let now = latest.locate_row(table, row).map(|(_, part)| part.piece.clone());
                 let is_replaced = now.as_ref().is_some_and(|now| now.id != piece.id);
@@ -140,6 +144,7 @@ impl Watch {
                 Some(Err(Error::Stopped(reason))) if reason.contains(&piece.id.to_string()) => {
                     searched_since_end = Duration::MAX;
                 }
+                Some(_) if is_forgotten => searched_since_end = Duration::MAX,
                 Some(_) => searched_since_end += search,
             }
             if searched_since_end > self.run.agents.patience() {

@@ -44,6 +44,19 @@ async fn a_stopped_runs_part_is_sought_with_full_patience_and_then_named() {
     assert!(began.elapsed() >= Duration::from_secs(3));
 }
 
+#[tokio::test]
+async fn a_part_is_sought_only_once_if_the_cluster_has_forgotten_its_run() {
+    let answers = Arc::new(Mutex::new(vec![fake::UNKNOWN.to_vec(); 9]));
+    answers.lock().unwrap().push(MANIFEST.encode(&manifest(1, END + 1, &[1])));
+    let unsent = answers.clone();
+    let watch =
+        fake::watch(move |request| request.contains("manifest").then(|| answers.lock().unwrap().pop())?)
+            .await;
+    let failure = watch.fetch(0, 0).await.err().unwrap().to_string();
+    assert!(failure.contains("events/part-000000.parquet"), "{failure}");
+    assert_eq!(unsent.lock().unwrap().len(), 8);
+}
+
 /// The answer to a long poll can be old, if the client was paused before it read it.
 #[tokio::test]
 async fn a_stop_that_has_been_lifted_is_not_taken_for_the_end() {

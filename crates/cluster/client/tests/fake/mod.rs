@@ -12,6 +12,8 @@ use tokio::net::TcpListener;
 
 const HISTORY: HistoryId = HistoryId { run: RunId(1), scenario: 0 };
 pub const END: Time = 100;
+/// This answer is sent with the status 404.
+pub const UNKNOWN: &[u8] = br#"{"error": "the cluster knows of no such run"}"#;
 
 /// Each part has one row, whose LP is given.
 pub fn manifest(sequence: u32, gvt: Time, parts: &[u64]) -> Manifest {
@@ -63,8 +65,11 @@ pub async fn try_to_watch(
             let request = lines.next_line().await.unwrap().unwrap_or_default();
             while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
             if let Some(body) = answer(&request) {
-                let head =
-                    format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len());
+                let status = if body == UNKNOWN { "404 Not Found" } else { "200 OK" };
+                let head = format!(
+                    "HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
+                    body.len()
+                );
                 stream.write_all(&[head.into_bytes(), body].concat()).await.unwrap();
             }
         }
