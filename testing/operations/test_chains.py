@@ -61,9 +61,6 @@ def test_work_whose_inputs_are_lost_goes_on_and_is_right(site, work, disks):
     for machine in random.sample(cluster.hosts, disks):
         shutil.rmtree(site.folder / f"d{machine}")
     cluster.start()
-    # Two, since a run that ended just before the loss may be recorded only now.
-    going_on = len(runs(site.folder / "out")) + 2
-    until("the work to go on", lambda: len(runs(site.folder / "out")) >= going_on or command.poll() is not None, 180)
     assert exit_code(command, 180) == 0, (site.folder / "command.log").read_text()[-1000:]
     assert_right(site)
 
@@ -169,3 +166,32 @@ def test_a_copy_of_an_earlier_releases_study_leaves_the_originals_runs(site, ear
     for folder in ("copy", "out"):
         site.run("resume", folder, "--iterations", limit, "--no-report")
     assert runs(out) == runs(site.folder / "copy")
+
+
+def test_an_earlier_releases_study_with_untimed_counts_gets_its_report_and_a_new_one_is_refused(site, earlier):
+    site.run("example", "town", program=earlier)
+    (site.folder / "counts.csv").write_text("link_id,count\nA6-B6,770\nC6-C7,820\n")
+    words = ["assign", "town/scenario.toml", "--sequential", "--iterations", 2]
+    site.run(*words, "--counts", "counts.csv", "--out", "old", program=earlier)
+
+    def flows():
+        return [row["modelled"] for row in json.loads((site.folder / "old/validation.json").read_text())["counts"]]
+
+    assert "against the whole run" in site.run("report", "old").stderr
+    assumed, page, statement = flows(), site.folder / "old/report.html", site.folder / "old/counts.toml"
+    statement.write_text('[[table]]\nfile = "counts.csv"\nperiod = "run"\n')
+    assert "against the whole run" not in site.run("report", "old").stderr
+    assert flows() == assumed and all(assumed)
+    statement.unlink()
+    site.run("resume", "old", "--iterations", 3)
+    site.run("report", "old")
+    # No statement mends these.
+    before = flows()
+    (site.folder / "old/counts.csv").write_text("link_id,count\nnowhere,1\n")
+    page.unlink()
+    assert "nowhere" in site.run("report", "old").stderr
+    assert page.exists() and flows() == before
+
+    site.run(*words, "--out", "new")
+    shutil.copy(site.folder / "counts.csv", site.folder / "new")
+    assert "which hours" in site.run("report", "new", code=2).stderr

@@ -273,6 +273,11 @@ impl<'a> Chain<'a> {
         Ok(own.map(|entry| entry.run).collect())
     }
 
+    /// Whether an earlier release began the chain in this folder.
+    pub fn is_inherited_in(folder: &Folder) -> anyhow::Result<bool> {
+        Ok(Record::load(folder)?.runs.iter().any(|entry| entry.is_inherited()))
+    }
+
     /// The scenario that the chain in this folder was started with.
     pub fn scenario_in(folder: &Folder) -> anyhow::Result<Scenario> {
         Ok(Self::request_of(folder)?.scenario)

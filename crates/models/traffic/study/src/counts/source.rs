@@ -85,6 +85,13 @@ impl CountsFile {
         }))
     }
 
+    /// Earlier releases set counts with no times against the whole run. Says whether nothing else was stated for them.
+    pub(crate) fn assume_whole_run(&mut self) -> bool {
+        let is_unstated = self.times.period.is_none();
+        self.times.period.get_or_insert_with(|| Times::WHOLE_RUN.into());
+        is_unstated
+    }
+
     /// What a study's folder must hold for its report.
     pub fn into_files(self) -> impl Iterator<Item = (&'static str, Option<Vec<u8>>)> {
         [(TABLE, Some(self.table)), (STATEMENT, self.stated_text)].into_iter()

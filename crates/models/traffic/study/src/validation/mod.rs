@@ -15,13 +15,15 @@ pub use journeys::JourneysFile;
 use journeys::{JourneyTime, Journeys};
 use link_times::LinkTimes;
 use tidewarp::report::Run;
-use tidewarp::{Exit, Folder, Scenario, note};
+use tidewarp::{Chain, Exit, Folder, Scenario, note};
 use tidewarp_report::Roads;
 use tidewarp_traffic::link_stats_table;
 
 use crate::counts::{Counts, CountsFile, Volumes};
 use crate::names::roads_of;
 use crate::study::StudyRecord;
+
+const AS_AN_EARLIER_RELEASE: &str = "counts with no times are set against the whole run, as by the release that made this study. If they are for other hours, state their `period` in counts.toml";
 
 /// The user's files of what was observed.
 pub struct Surveys {
@@ -77,13 +79,33 @@ impl Observed {
 impl Validation {
     /// By the files of counts and journeys in a study's folder, into which it writes its tables.
     pub(crate) fn of_own_files(folder: &Folder, study: &StudyRecord, last: &Run) -> Result<Option<Self>> {
-        let surveys = Surveys::in_study(folder).map_err(Exit::BadInput.mark())?;
+        let mut surveys = Surveys::in_study(folder).map_err(Exit::BadInput.mark())?;
         // Tables of files that have since been taken away are emptied.
         if !surveys.are_given() && !Self::is_in(folder)? {
             return Ok(None);
         }
-        let observed = surveys.read(&last.scenario).map_err(Exit::BadInput.mark())?;
-        let validation = Self::of(&observed, study, last)?;
+        let (observed, doubt) = match surveys.read(&last.scenario) {
+            Ok(observed) => (observed, None),
+            // What an earlier release stored must open, though such counts are now refused.
+            Err(doubt) if Chain::is_inherited_in(folder)? => {
+                let may_be_untimed = surveys.counts.as_mut().is_some_and(CountsFile::assume_whole_run);
+                match may_be_untimed.then(|| surveys.read(&last.scenario)) {
+                    Some(Ok(observed)) => (observed, Some(AS_AN_EARLIER_RELEASE)),
+                    _ => {
+                        note(format_args!(
+                            "warning: the report leaves out the validation, and its tables stay as they were: {doubt:#}"
+                        ));
+                        return Ok(None);
+                    }
+                }
+            }
+            Err(doubt) => return Err(Exit::BadInput.mark()(doubt)),
+        };
+        let mut validation = Self::of(&observed, study, last)?;
+        if let Some(doubt) = doubt {
+            note(format_args!("warning: {doubt}"));
+            validation.warnings.push(doubt.into());
+        }
         validation.write_into(folder)?;
         Ok(surveys
             .are_given()
