@@ -65,6 +65,16 @@ def check_elastic(trips, roads, factor, after, elasticity):
     return found
 
 
+def check_appraisal(folder, values, money, project="toll"):
+    """Of one period, undiscounted. No trip's way changes, so running costs add nothing to the surplus."""
+    write("runs.csv", f"folder,year,period,times_a_year\n{folder},2030,AM,1\n")
+    write("values.csv", "class,year,value_per_person_hour,occupancy,cost_per_km\n" + "".join(f"{name},2030,{vot},1,0.5\n" for name, vot in values.items()))
+    write("costs.csv", f"project,year,capital,maintenance,life_years\n{project},2030,1000,,\n")
+    terms = write("appraisal.toml", "currency = 'USD'\nprice_year = 2030\ndiscount_rate = '5%'\nopening_year = 2030\nyears = 1\nrules = 'usdot'\n")
+    [row] = tidewarp.appraise(terms, "appraised").projects().itertuples()
+    assert row.npv + 1000 == pytest.approx(money, rel=0.03) and abs(row.pv_running) < 0.01 * abs(money)
+
+
 @pytest.mark.parametrize("draw", DRAWS)
 def test_elastic_trips_and_their_surplus_are_the_fluids(draw):
     *case, dice = drawn(draw)
@@ -92,6 +102,7 @@ def test_a_toll_prices_each_class_off_by_its_own_value_of_time_and_is_a_transfer
     assert found.surplus_hours.high < 0 and found.effect == "saves"
     money = sum(vot * (it["surplus"] + it["tolls"]) for vot, it in zip([12, 40], expected, strict=True))
     assert found.net_benefit.mean == pytest.approx(money, rel=0.03)
+    check_appraisal("out", {"car": 12, "van": 40}, money)
 
 
 @pytest.mark.parametrize("draw", DRAWS)
@@ -105,6 +116,8 @@ def test_a_projects_own_trips_get_the_rule_of_a_half(draw):
     assert found.surplus_hours.mean == pytest.approx(expected["surplus"], abs=near)
     assert summary["surplus"]["new_hours"] == pytest.approx(expected["new"], abs=near / 3)
     assert found.vehicle_hours_saved.mean == pytest.approx(expected["vehicle_hours_saved"], abs=near)
+    if len(roads) == 1:
+        check_appraisal("out", {"car": 20}, 20 * expected["surplus"], "project")
     assert not [warning for warning in found.project.warnings if "unfinished" in warning]
 
 
@@ -123,11 +136,11 @@ def test_trips_that_both_cases_have_leave_at_the_same_moments_and_zones_add_up()
     assert (zones["existing_hours"] + zones["new_hours"]).sum() == pytest.approx(found.surplus_hours.mean, abs=0.01)
 
 
-def test_the_studys_own_table_changes_nothing_and_fractions_stir_up_no_other_trips(town):
+def test_the_studys_own_table_changes_nothing(town):
     study = tidewarp.assign(town, "study", skim_minutes=0, sequential=True, progress=False)
     options = {"iterations": 2, **QUICK}
     fixed = tidewarp.compare(study, town.project, "fixed", **options)
-    same = tidewarp.compare(study, town.project, "same", project_demand=town.path / "files/demand.csv", **options)
+    same = tidewarp.compare(study, town.project, "same", project_demand=town.path / "network/demand.toml", **options)
     assert fixed.summary["demand"]["kind"] == "fixed" and same.summary["demand"]["kind"] == "given"
     assert same.surplus_hours == fixed.surplus_hours == fixed.vehicle_hours_saved
 
@@ -144,7 +157,7 @@ def test_a_ranking_goes_by_surplus_and_agrees_with_comparisons():
     projects = [scaled(1.1, "little"), scaled(1.5, "much")]
     for name, demand, of_one in [
         ("elastic", {"elasticity": -1.5}, {"elasticity": -1.5}),
-        ("given", {"project_demand": {"much": write("own.csv", table(3800))}}, {"project_demand": "own.csv"}),
+        ("given", {"project_demand": {"much": write("own.csv", table(3600))}}, {"project_demand": "own.csv"}),
     ]:
         best, other = tidewarp.rank(study, projects, name, **demand, **options).projects().itertuples()
         alone = tidewarp.compare(study, projects[1], f"{name}-alone", **of_one, **options)

@@ -462,6 +462,25 @@ class Comparison(Chain):
         return Interval(**self.summary["vehicle_hours_saved"])
 
     @property
+    def surplus_hours(self) -> Interval | None:
+        """What travellers gain, with tolls as a loss. An earlier release's comparison does not say."""
+        return Interval(**self.summary["surplus_hours"]) if "surplus_hours" in self.summary else None
+
+    @property
+    def benefit_hours(self) -> Interval:
+        """That and the tolls, which the `effect` goes by. With fixed demand it is the vehicle-hours saved."""
+        return Interval(**self.summary.get("benefit_hours", self.summary["vehicle_hours_saved"]))
+
+    def surplus(self) -> pd.DataFrame:
+        """Where demand responds: a row for each zone and class, with its trips, and the hours of existing and of new ones."""
+        if not self._responds():
+            raise TidewarpError(f"{self.path} has fixed demand; tidewarp.measure gives its changes by zone")
+        return pd.read_csv(self._as_written("surplus.csv"), dtype={"zone": str, "class": str}, keep_default_na=False)
+
+    def _responds(self) -> bool:
+        return bool(self.summary.get("demand", {}).get("kind", "fixed") != "fixed")
+
+    @property
     def changes(self) -> pd.DataFrame:
         """A row for each link that the project changes, with the `change` in words."""
         return pd.DataFrame(self.summary.get("changes", []))
@@ -490,14 +509,14 @@ class Comparison(Chain):
         return chained_run(self.path, "project")
 
     def _outcome(self) -> str:
-        mean, low, high = self.vehicle_hours_saved
+        (mean, low, high), unit = self.benefit_hours, "hours of surplus and tolls" if self._responds() else "vehicle-hours"
         if self.effect == "unknown":
             return f"gets no verdict ({self.doubts[0]['cause']})"
         if self.effect == "costs":
-            return f"costs {-mean:,.0f} vehicle-hours ({-high:,.0f} to {-low:,.0f})"
+            return f"costs {-mean:,.0f} {unit} ({-high:,.0f} to {-low:,.0f})"
         if self.effect == "saves":
-            return f"saves {mean:,.0f} vehicle-hours ({low:,.0f} to {high:,.0f})"
-        return f"has no clear effect, between a cost of {abs(low):,.0f} and a saving of {high:,.0f} vehicle-hours"
+            return f"saves {mean:,.0f} {unit} ({low:,.0f} to {high:,.0f})"
+        return f"has no clear effect, between a cost of {abs(low):,.0f} and a saving of {high:,.0f} {unit}"
 
 
 class Calibration(Chain):

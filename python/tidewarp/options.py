@@ -7,6 +7,7 @@ import json
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import datetime, time, timedelta
+from pathlib import Path
 from typing import Literal, TypedDict
 
 StrPath = str | os.PathLike[str]
@@ -69,9 +70,12 @@ class VerdictOptions(UnattendedOptions, total=False):
     sample_only: bool
     iterations: int
     keep_iterations: bool
+    elasticity: float
+    elastic_minutes: int
 
 
 class CompareOptions(VerdictOptions, total=False):
+    project_demand: StrPath
     capacities: float | str
     maps: bool
     skim_minutes: int
@@ -79,6 +83,7 @@ class CompareOptions(VerdictOptions, total=False):
 
 class RankOptions(VerdictOptions, total=False):
     per_cost: bool
+    project_demand: Mapping[str, StrPath] | Mapping[Path, StrPath]
 
 
 class ResumeOptions(UnattendedOptions, total=False):
@@ -133,7 +138,7 @@ def as_arguments(options: Mapping[str, object]) -> Iterator[str]:
 
 def as_setting(value: object) -> str:
     """In TOML, but for a string on its own, which `--set` takes bare."""
-    return value if isinstance(value, str) else as_toml(value)
+    return os.fspath(value) if isinstance(value, str | os.PathLike) else as_toml(value)
 
 
 def as_toml(value: object) -> str:

@@ -6,8 +6,8 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
-    Stretch, StretchAccount,
+    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Response,
+    Strain, Stretch, StretchAccount,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -30,6 +30,8 @@ fn main() -> ExitCode {
         .with::<Strain<Imported>>()
         .with::<Replanning<City>>()
         .with::<Replanning<Imported>>()
+        .with::<Response<City>>()
+        .with::<Response<Imported>>()
         .with::<Admission<City>>()
         .with::<Admission<Imported>>()
         .with_hooks::<tidewarp_assign::BareLoading>(&TrafficHooks)

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use tidewarp::{Chain, Exit, Folder, Launcher, Models, Needs, Unattended};
-use tidewarp_study::{Comparison, Project, Purpose, roads_of, scale_capacities};
+use tidewarp_study::{Comparison, Demand, OwnTrips, Project, Purpose, roads_of, scale_capacities};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -9,6 +9,9 @@ pub struct Options {
     /// The project's TOML file: links to close, widen, change or add
     #[arg(long, value_name = "FILE")]
     project: PathBuf,
+    /// All the trips that are made with the project: a table or a list of tables, as for `import --demand`
+    #[arg(long, value_name = "FILE")]
+    project_demand: Option<PathBuf>,
     /// The folder for the results
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -31,14 +34,19 @@ pub struct Options {
 }
 
 pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let (terms, mut scenario) = options.terms.terms()?;
+    let (mut terms, mut scenario) = options.terms.terms()?;
     let scaled = options.capacities.map(|factor| scale_capacities(&mut scenario, factor, &terms));
     scaled.transpose().map_err(Exit::BadInput.mark())?;
     let skim_period_ms = match (options.skim_minutes, Chain::purpose_in(&Folder::at(&terms.study_folder))?) {
         (None, Purpose::Study(study)) => study.skim_period_ms,
         (minutes, _) => minutes.filter(|&minutes| minutes > 0).map(|minutes| u64::from(minutes) * 60_000),
     };
-    let project = Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?;
+    let mut project = Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?;
+    if let Some(path) = &options.project_demand {
+        let own = OwnTrips::read(path, &mut project, &terms, &scenario).map_err(Exit::BadInput.mark())?;
+        terms.demand = Demand::Given(vec![own.into()]);
+    }
+    terms.check_demand().map_err(Exit::BadInput.mark())?;
     let has_no_maps = terms.first_reach_minutes().is_some() && !options.maps && skim_period_ms.is_none();
     let sums_trips = !has_no_maps && roads_of(&scenario)?.is_imported();
     let launcher = options.launcher.for_parts(2 * terms.first_seeds());

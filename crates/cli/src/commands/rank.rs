@@ -1,9 +1,9 @@
-use std::collections::HashMap;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use tidewarp::{Exit, Launcher, Models, Needs, Scenario, Unattended};
-use tidewarp_study::{Measure, Project, Purpose, Ranking};
+use tidewarp_study::{Demand, Measure, OwnTrips, Project, Purpose, Ranking, Terms};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -13,6 +13,10 @@ pub struct Options {
     /// The projects' TOML files
     #[arg(value_name = "PROJECT", required = true)]
     projects: Vec<PathBuf>,
+    /// All the trips that are made with one project, which goes by its name or its file: a table or a list of tables, as for
+    /// `import --demand`. Repeatable
+    #[arg(long, value_name = "PROJECT=FILE")]
+    project_demand: Vec<String>,
     /// The folder for the results
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -26,8 +30,13 @@ pub struct Options {
 }
 
 pub fn rank(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let (terms, scenario) = options.terms.terms()?;
-    let projects = read_projects(options, &scenario).map_err(Exit::BadInput.mark())?;
+    let (mut terms, scenario) = options.terms.terms()?;
+    let mut projects = read_projects(options, &scenario).map_err(Exit::BadInput.mark())?;
+    if !options.project_demand.is_empty() {
+        terms.demand =
+            read_demands(options, &mut projects, &terms, &scenario).map_err(Exit::BadInput.mark())?;
+    }
+    terms.check_demand().map_err(Exit::BadInput.mark())?;
     let by = if options.per_cost { Measure::HoursPerCost } else { Measure::Hours };
     let launcher = options.launcher.for_parts((1 + projects.len()) * terms.first_seeds());
     let purpose = Purpose::Ranking(Box::new(Ranking { projects, by, terms, sums_travel: true }));
@@ -59,4 +68,34 @@ fn read_projects(options: &Options, scenario: &Scenario) -> anyhow::Result<Vec<P
     }
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(projects)
+}
+
+fn read_demands(
+    options: &Options,
+    projects: &mut [Project],
+    terms: &Terms,
+    scenario: &Scenario,
+) -> anyhow::Result<Demand> {
+    let mut files = BTreeMap::new();
+    for pair in &options.project_demand {
+        let (key, file) = pair.split_once('=').with_context(|| {
+            format!(
+                "--project-demand {pair}: say whose trips these are, as in --project-demand {}={pair}",
+                options.projects[0].display()
+            )
+        })?;
+        let by_file = || options.projects.iter().position(|path| path == Path::new(key));
+        let place = projects.iter().position(|it| it.name == key).or_else(by_file);
+        let place = place.with_context(|| {
+            format!("--project-demand {pair}: no project has the name or the file `{key}`")
+        })?;
+        ensure!(
+            files.insert(place, file).is_none(),
+            "--project-demand gives `{key}` two tables; list them in one demand.toml"
+        );
+    }
+    let read = |(place, file): (usize, &str)| {
+        Ok(OwnTrips::read(file.as_ref(), &mut projects[place], terms, scenario)?.into())
+    };
+    files.into_iter().map(read).collect::<anyhow::Result<_>>().map(Demand::Given)
 }

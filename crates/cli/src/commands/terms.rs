@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use tidewarp::{Chain, Exit, Folder, Scenario};
+use tidewarp_assign::Elasticity;
 use tidewarp_import::{AllTrips, Provenance};
-use tidewarp_study::{Purpose, StudyRecord, Terms};
+use tidewarp_study::{Demand, Purpose, StudyRecord, Terms};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -32,6 +33,13 @@ pub struct Options {
     /// For the study of a sample: makes a quick estimate on the sample alone, and no verdict on all the trips
     #[arg(long)]
     sample_only: bool,
+    /// Lets the trips between two places follow their cost to this power, such as -0.3, so that a faster road draws new traffic.
+    /// Without this, demand is fixed
+    #[arg(long, value_name = "POWER", allow_negative_numbers = true, value_parser = elasticity, conflicts_with = "project_demand")]
+    elasticity: Option<f64>,
+    /// The trips that leave within each period of so many minutes, counted from midnight, respond together to their mean cost
+    #[arg(long, value_name = "N", default_value_t = 60, requires = "elasticity", value_parser = clap::value_parser!(u64).range(5..=1440))]
+    elastic_minutes: u64,
     /// Keeps the plans and delays of every iteration in DIR/runs
     #[arg(long)]
     keep_iterations: bool,
@@ -64,9 +72,17 @@ impl Options {
             has_clones,
             is_thinned,
             copies: Some(Provenance::of(&scenario)?.copies).filter(|&copies| copies > 1.0),
+            demand: self.elasticity.filter(|&power| power < 0.0).map_or(Demand::Fixed, |power| {
+                Demand::Elastic(Elasticity { power, period_ms: 60_000 * self.elastic_minutes })
+            }),
             study_folder: folder.path().into(),
             study,
         };
         Ok((terms, scenario))
     }
+}
+
+fn elasticity(text: &str) -> Result<f64, &'static str> {
+    let power = text.parse().ok().filter(|power| (-3.0..=0.0).contains(power));
+    power.ok_or("expected a number from -3 to 0, such as -0.3: trips fall as their cost rises")
 }

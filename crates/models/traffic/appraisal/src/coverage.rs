@@ -25,6 +25,14 @@ pub fn check<'a>(
             .iter()
             .for_each(|earlier| errors.keep(check_pair(earlier, run, warnings)).unwrap_or_default());
     }
+    let are_fixed = BTreeSet::from_iter(
+        runs.iter().flat_map(|run| &run.findings).map(|it| it.verdict.has_fixed_demand()),
+    );
+    if are_fixed.len() > 1 {
+        warnings.add(
+            "Demand responds in some verdicts and is fixed in others, which count no induced traffic.".into(),
+        );
+    }
     let periods = BTreeMap::from_iter(runs.iter().map(|run| (run.row.slot().1, &run.row.period)));
     for year in BTreeSet::from_iter(runs.iter().map(|run| run.row.year)) {
         for (key, period) in &periods {

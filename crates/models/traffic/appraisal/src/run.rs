@@ -56,6 +56,10 @@ pub struct Verdict {
     /// Earlier releases do not say.
     pub settled: Option<bool>,
     pub vehicle_hours_saved: Interval,
+    /// Earlier releases, whose demand was fixed, have none of these three.
+    benefit_hours: Option<Interval>,
+    pub demand: Option<Demand>,
+    pub surplus: Option<Surplus>,
     pub seeds: Vec<IgnoredAny>,
     #[serde(default)]
     doubts: Vec<Doubt>,
@@ -64,6 +68,32 @@ pub struct Verdict {
     /// There is none if there is one class, and nobody pays.
     pub appraisal: Option<ByClass>,
     pub warnings: Vec<String>,
+}
+
+#[derive(Deserialize)]
+pub struct Demand {
+    kind: String,
+    /// A project's own trips that have no way in the base.
+    #[serde(default)]
+    pub connected: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Surplus {
+    pub classes: Vec<ClassSurplus>,
+}
+
+#[derive(Deserialize)]
+pub struct ClassSurplus {
+    pub worth: Worth,
+}
+
+/// What a class's further trips are worth to their travellers, less those that the project ends.
+#[derive(Clone, Copy, Default, Deserialize)]
+pub struct Worth {
+    pub vehicle_hours: f64,
+    pub tolls: f64,
+    pub distance_m: f64,
 }
 
 #[derive(Deserialize)]
@@ -180,6 +210,18 @@ fn records_in(folder: &Folder) -> Result<(String, Ranking)> {
 }
 
 impl Verdict {
+    pub fn benefit(&self) -> Interval {
+        self.benefit_hours.unwrap_or(self.vehicle_hours_saved)
+    }
+
+    pub fn has_fixed_demand(&self) -> bool {
+        self.demand.as_ref().is_none_or(|demand| demand.kind == "fixed")
+    }
+
+    pub fn worth(&self, class: usize) -> Worth {
+        self.surplus.as_ref().and_then(|it| it.classes.get(class)).map(|it| it.worth).unwrap_or_default()
+    }
+
     /// Of the links that the project changes.
     pub fn link_ids(&self) -> BTreeSet<&str> {
         self.changes.iter().map(|it| it.link_id.as_str()).collect()

@@ -94,20 +94,35 @@ impl Savings {
         let [all_hours, all_saved] = by_class.iter().fold([0.0; 2], |sum, it| [sum[0] + it.1, sum[1] + it.2]);
         let trips = travel.trips.of(verdict);
         let lost_trips = trips.into_iter().flatten().map(|row| row.sign * row.figures[1] as f64).sum::<f64>();
-        if lost_trips != 0.0 || (all_saved - hours.mean).abs() > ROUNDING_SHARE * all_hours {
+        let are_connected = match &verdict.demand {
+            Some(demand) if !verdict.has_fixed_demand() => demand.connected > 0,
+            _ => lost_trips != 0.0,
+        };
+        if are_connected || (all_saved - hours.mean).abs() > ROUNDING_SHARE * all_hours {
             return Ok(Err(NEW_TRIPS.into()));
         }
 
         let revenue = effects.into_iter().flatten().map(|it| it.project.tolls - it.base.tolls).sum();
+        let hours = verdict.benefit();
         let mut savings = Self { all: Vec::new(), lacking: BTreeSet::new(), revenue, hours, mix: Vec::new() };
         // A class that never drives needs no values.
-        for (name, base, saved) in by_class.into_iter().filter(|it| it.1 > 0.0) {
+        for (class, (name, base, saved)) in by_class.into_iter().enumerate().filter(|(_, it)| it.1 > 0.0) {
+            let saved = saved + verdict.worth(class).vehicle_hours;
             let values = inputs.values.of(name)?;
             let price = Price(vec![values.person_hour.clone(), values.occupancy.clone()]);
             savings.mix.push((base / all_hours, price.clone()));
             let (of, unit) = (name.to_lowercase(), "vehicle-hours".into());
             savings.all.push(Saving { item: Item::Time, of, unit, by_seed: vec![saved], price });
         }
+        // A part of what further trips are worth shows in the tolls that they are willing to pay.
+        let worth_tolls = (0..classes.len()).map(|class| verdict.worth(class).tolls).sum::<f64>();
+        savings.all.extend((worth_tolls != 0.0).then(|| Saving {
+            item: Item::Time,
+            of: "changed trips' tolls".into(),
+            unit: inputs.settings.currency.clone(),
+            by_seed: vec![worth_tolls],
+            price: Price(vec![Series::constant(1.0)]),
+        }));
         let by_link = travel.by_link(verdict);
         if inputs.values.has_running_costs() {
             savings.add(Item::Running, running(verdict, classes, trips, by_link.as_deref(), inputs)?);
@@ -170,7 +185,10 @@ fn running(
             item: Item::Running,
             of: name.to_lowercase(),
             unit: format!("vehicle-{}", distance.name),
-            by_seed: metres.iter().map(|it| it / distance.metres).collect(),
+            by_seed: metres
+                .iter()
+                .map(|it| (it + verdict.worth(class).distance_m) / distance.metres)
+                .collect(),
             price: Price(vec![inputs.values.of(name)?.running.clone()]),
         })
     };

@@ -31,7 +31,7 @@ impl Clones {
     pub fn read(root: &Setting, file: &Compiled, settings: &Settings) -> Result<Self, ScenarioError> {
         // Only `assign` opens that file.
         root.get("network").get("all_trips").optional().map(|it| it.text()).transpose()?;
-        let most = f64::from(crate::FIRST_SKIPPED_TRIP / file.trips().max(1));
+        let most = f64::from(crate::FIRST_ADDED_TRIP / file.trips().max(1));
         Ok(Self {
             each: root.get("network").get("clones").or(1.0).number(1.0..=most)?,
             seed: settings.seed,

@@ -91,6 +91,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let provenance = Provenance {
         sample,
         copies: (10.0 * copies).round().max(10.0) / 10.0,
+        demand_scale: options.demand_scale.unwrap_or(1.0),
         made_up,
         currency: roads.currency.clone(),
         caveats: caveats.clone(),

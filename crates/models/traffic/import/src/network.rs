@@ -7,7 +7,7 @@ use tidewarp_traffic::rules::{ClassId, Rulebook, Rules};
 use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::clones::Clones;
-use crate::compiled::{Compiled, FIRST_SKIPPED_TRIP, LinkRecord, Route, Unrouted};
+use crate::compiled::{Compiled, FIRST_ADDED_TRIP, FIRST_SKIPPED_TRIP, LinkRecord, Route, Unrouted};
 use crate::formats::Factors;
 use crate::incidents::Incidents;
 use crate::provenance::Provenance;
@@ -109,8 +109,8 @@ impl Network for Imported {
 
     #[inline(always)]
     fn class_of(&self, trip: u32) -> ClassId {
-        if trip >= FIRST_SKIPPED_TRIP {
-            return self.class_of_skipped(trip);
+        if trip >= FIRST_ADDED_TRIP {
+            return self.class_of_unlisted(trip);
         }
         self.file.class_of(self.clones.original(&self.file, trip))
     }
@@ -206,7 +206,10 @@ impl Imported {
     }
 
     #[cold]
-    fn class_of_skipped(&self, trip: u32) -> ClassId {
+    fn class_of_unlisted(&self, trip: u32) -> ClassId {
+        if trip < FIRST_SKIPPED_TRIP {
+            return ((trip - FIRST_ADDED_TRIP) as usize % self.rules().classes.len().max(1)) as ClassId;
+        }
         let with_end = |end: &mut u32, alike: Unrouted| {
             *end += alike.trips;
             Some((*end, alike.class as ClassId))
@@ -229,7 +232,7 @@ impl Imported {
 
     /// The link at whose end a plan's trip starts, by the intersection and the exit that it leaves from.
     pub fn departure_link(&self, trip: u32) -> Option<(LpId, u16)> {
-        if trip >= FIRST_SKIPPED_TRIP {
+        if trip >= FIRST_ADDED_TRIP {
             return None;
         }
         self.file.departure_link(self.clones.original(&self.file, trip)).map(|link| (link.from, link.exit))

@@ -10,6 +10,8 @@ pub struct Provenance {
     pub sample: f64,
     /// If a list of sampled trips was expanded, how many trips each of its own became. Otherwise 1.
     pub copies: f64,
+    /// What its tables of demand were multiplied by, as a project's own must be too.
+    pub demand_scale: f64,
     /// Whether a gravity model invented the trips.
     pub made_up: bool,
     /// That of tolls, if the files named it.
@@ -19,7 +21,14 @@ pub struct Provenance {
 
 impl Default for Provenance {
     fn default() -> Self {
-        Self { sample: 1.0, copies: 1.0, made_up: false, currency: None, caveats: Caveats::default() }
+        Self {
+            sample: 1.0,
+            copies: 1.0,
+            demand_scale: 1.0,
+            made_up: false,
+            currency: None,
+            caveats: Caveats::default(),
+        }
     }
 }
 
@@ -33,6 +42,7 @@ impl Provenance {
         Ok(Self {
             sample: network.get("sample").or(1.0).number(0.0001..=1.0)?,
             copies: network.get("copies").or(1.0).number(1.0..=f64::MAX)?,
+            demand_scale: network.get("demand_scale").or(1.0).number(0.0..=f64::MAX)?,
             made_up: network.get("made_up_demand").or(false).flag()?,
             currency: network.get("currency").optional().map(|name| name.text()).transpose()?,
             caveats: Caveats::read(root)?,
@@ -82,7 +92,12 @@ impl Provenance {
             "copies = {:?}  # of each sampled trip, which widens a verdict's interval\n",
             self.copies
         );
+        let scale = format!(
+            "demand_scale = {:?}  # the trips have it already, and a project's own table gets it too\n",
+            self.demand_scale
+        );
         let lines = [
+            (self.demand_scale != 1.0, scale.as_str()),
             (self.sample < 1.0, sample.as_str()),
             (self.copies > 1.0, copies.as_str()),
             (self.made_up, "made_up_demand = true\n"),

@@ -129,6 +129,12 @@ impl Roads {
         self.node_numbers.get(id).copied()
     }
 
+    /// For nodes that have no ids yet.
+    pub fn name_nodes(&mut self, ids: impl Iterator<Item = String>) {
+        self.nodes.iter_mut().zip(ids).for_each(|(node, id)| node.id = id);
+        self.node_numbers = self.nodes.iter().map(|node| node.id.clone()).zip(0..).collect();
+    }
+
     /// How many nodes the file had before this one.
     pub fn row_of(&self, node: usize) -> usize {
         self.node_rows.get(node).copied().unwrap_or(node)

@@ -40,6 +40,8 @@ impl TripCounts {
                 _ => &mut counts.after,
             } += 1;
         }
+        // Where demand responds, a loading has trips of its own.
+        counts.within = root.get("loading").get("trips").or(counts.within).integer(0..=u64::MAX).ok()?;
         Some(counts)
     }
 

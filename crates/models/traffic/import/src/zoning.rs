@@ -30,7 +30,7 @@ pub struct TripZones {
 impl TripZones {
     /// Positions in [`Zoning::zones`], for the trip with this number and these ends. Its clones have the same.
     pub fn of(&self, trip: u32, ends: [LpId; 2]) -> [Option<u32>; 2] {
-        match (trip as usize).checked_rem(self.of_trips.len()).filter(|_| trip < crate::FIRST_SKIPPED_TRIP) {
+        match (trip as usize).checked_rem(self.of_trips.len()).filter(|_| trip < crate::FIRST_ADDED_TRIP) {
             Some(original) => self.of_trips[original].map(Some),
             None => ends.map(|end| self.only_one_at(end)),
         }

@@ -4,7 +4,8 @@
 const { name, ranking } = JSON.parse(byId("data").textContent);
 const { projects } = ranking;
 const isByCost = ranking.by === "hours_per_cost";
-const measure = (row) => (isByCost ? row.hours_per_cost : row.vehicle_hours_saved);
+const measure = (row) => (isByCost ? row.hours_per_cost : benefitOf(row));
+const responding = projects.find(demandResponds);
 const written = (number) =>
   number.toLocaleString("en-US", Math.abs(number) < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 0 }).replace("-", "−");
 const withRange = (interval) => (interval ? withRemark(written(interval.mean), `${written(interval.low)} to ${written(interval.high)}`) : "");
@@ -43,10 +44,9 @@ function showProject(row) {
   table(changes, row.changes, CHANGE_COLUMNS, {});
   if (!row.seeds) return;
   const numbers = Array.from({ length: row.iterations }, (_, index) => index + 1);
-  const savings = numbers.map((number) =>
-    row.seeds.map(({ base, project }) => base.vehicle_hours_by_iteration[number - 1] - project.vehicle_hours_by_iteration[number - 1]),
-  );
-  chart(card(byId("details"), "Vehicle-hours saved, by iteration", "The later half are averaged"), {
+  const bySeed = row.seeds.map(benefitsOfSeed);
+  const savings = numbers.map((number) => bySeed.map((benefits) => benefits[number - 1]));
+  chart(card(byId("details"), `${benefitName(row)} saved, by iteration`, `With ${demandInWords(row)}. The later half are averaged`), {
     x: AXES.count,
     y: { write: written },
     xRange: [1, Math.max(2, row.iterations)],
@@ -66,13 +66,15 @@ function showTable() {
     ["Project", (row) => element("div.ranked", element("span.rank", row.rank), element("span.title", row.project))],
     projects.some(places) && ["Could rank", places],
     [isByCost ? "Hours saved for a unit of cost" : "Saving", bars()],
+    responding && ["Hours of surplus and tolls", (row) => withRange(benefitOf(row))],
+    responding && ["Induced trips", (row) => (demandResponds(row) ? inducedTrips(row) : "fixed demand")],
     ["Vehicle-hours saved", (row) => withRange(row.vehicle_hours_saved)],
     projects.some((row) => row.appraisal?.net_benefit) && ["Worth of the time, in this one period", (row) => withRange(row.appraisal?.net_benefit)],
     hasCosts && ["Cost", (row) => (row.cost == null ? "" : written(row.cost))],
     hasCosts && ["Hours per cost", (row) => withRange(row.hours_per_cost)],
     ["Verdict", (row) => withRemark(effectOf(row)[0], `${row.settled ? "" : "not settled, "}${format.counted(row.iterations ?? 0, "iteration")}`)],
   ];
-  const note = `By vehicle-hours saved${isByCost ? " for a unit of cost" : ""}, with 95% intervals. ${hasCosts ? NO_RATIO : ""}Choose a project to see it below.`;
+  const note = `By ${responding ? "travellers' surplus and tolls" : "vehicle-hours saved"}${isByCost ? " for a unit of cost" : ""}, with 95% intervals. ${responding ? "" : "Demand is fixed. "}${hasCosts ? NO_RATIO : ""}Choose a project to see it below.`;
   const visit = (row) => {
     showProject(row);
     byId("details").scrollIntoView({ block: "nearest" });

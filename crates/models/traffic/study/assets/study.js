@@ -91,8 +91,9 @@ function showAppraisal({ net_benefit: worth, drivers_benefit, base_revenue, proj
 }
 
 function showComparison({ comparison, effects, changed }) {
-  const { project, effect, vehicle_hours_saved: saved, seeds, iterations, base_vehicle_hours } = comparison;
-  const work = `${seeds.length} seeds, ${format.counted(iterations, "iteration")} of each case`;
+  const { project, effect, seeds, iterations, base_vehicle_hours } = comparison;
+  const saved = benefitOf(comparison);
+  const work = `${seeds.length} seeds, ${format.counted(iterations, "iteration")} of each case, ${demandInWords(comparison)}`;
   showHeader(project, `A project against its base · ${work}`, comparison.warnings);
   byId("loading-title").textContent = "The project's last loading under the first seed, against the base's";
   const unclear = Math.abs(saved.mean) > comparison.margins.seeds ? "Too uncertain to call" : "Within the noise";
@@ -101,7 +102,7 @@ function showComparison({ comparison, effects, changed }) {
   const meanGap = (name) => gapText(sum(seeds, (seed) => seed[name].gap) / seeds.length);
   byId("study-figures").append(
     figure("The project", element(...verdicts[effect]), `${format.percent(Math.abs(saved.mean) / base_vehicle_hours || 0)} of all travel time`),
-    figure("Vehicle-hours", effect === "none" ? "no clear change" : hoursInWords(saved.mean), `${rangeInWords(saved)}, ${confidence}`),
+    figure(benefitName(comparison), effect === "none" ? "no clear change" : hoursInWords(saved.mean), `${rangeInWords(saved)}, ${confidence}`),
     figure("Base", hoursText(base_vehicle_hours), `vehicle-hours, at a gap of ${meanGap("base")}`),
     figure("With the project", hoursText(comparison.project_vehicle_hours), `vehicle-hours, at a gap of ${meanGap("project")}`),
   );
@@ -116,10 +117,11 @@ function showComparison({ comparison, effects, changed }) {
   const [label, sign, colour] = saved.mean < 0 ? ["lost", -1, COLOURS.red] : ["saved", 1, COLOURS.blue];
   const series = [{ label, colour }];
   const x = AXES.named((index) => (seeds[index] ? `seed ${index + 1}` : null));
-  chart(card(byId("study"), `Vehicle-hours ${label}`, "Under each seed"), { ...options, x, yRange: withZero, series, bars: true }).setData([
+  chart(card(byId("study"), `${benefitName(comparison)} ${label}`, "Under each seed"), { ...options, x, yRange: withZero, series, bars: true }).setData([
     [...seeds.keys()],
-    seeds.map((seed) => sign * seed.vehicle_hours_saved),
+    seeds.map((seed) => sign * sum(benefitsOfSeed(seed).slice(iterations >> 1)) / Math.ceil(iterations / 2)),
   ]);
+  showDemand(comparison);
   if (comparison.appraisal) showAppraisal(comparison.appraisal);
   if (report.traffic) Object.assign(report.traffic, { effects, changed });
 }

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
 use tidewarp_traffic::rules::{Class, ClassTotals};
 
+use crate::demand::surplus::{Account, totals};
 use crate::interval::{Interval, mean};
-use crate::margins::{Difference, Estimate, Margins, Steps, later_half};
+use crate::margins::{Margins, Steps, later_half};
 use crate::verdict::Seed;
 
 const HOUR_MS: f64 = 3_600_000.0;
@@ -13,7 +14,7 @@ const HOUR_MS: f64 = 3_600_000.0;
 /// Sums of money are in the tolls' unit, for the simulated period.
 #[derive(Serialize, Deserialize)]
 pub struct Appraisal {
-    /// What the time saved is worth, if every class that drives has a stated value of time. It is the drivers' benefit
+    /// What the time saved and any further trips are worth, if every class that drives has a stated value of time. It is the drivers' benefit
     /// plus the gain in revenue, and so is net of tolls, but not of what the project costs.
     pub net_benefit: Option<Interval>,
     pub drivers_benefit: Option<f64>,
@@ -82,23 +83,11 @@ impl Appraisal {
         // The interval is that of vehicle-hours, with each class's weighed by its value of time.
         let hours = sum(|it| it.base.vehicle_hours).max(f64::MIN_POSITIVE);
         let mean_vot = sum(|it| it.vot.unwrap_or(0.0) * it.base.vehicle_hours) / hours;
-        let weighed = |iterations: &[Iteration]| {
-            Vec::from_iter(iterations.iter().map(|iteration| {
-                let worth = classes.iter().map(|class| {
-                    totals(class, iteration).travel_ms as f64 * class.value_of_time.unwrap_or(0.0)
-                });
-                Iteration { travel_ms: (worth.sum::<f64>() / mean_vot).round() as u64, ..iteration.clone() }
-            }))
+        let weighed = |class: usize, it: Account| {
+            let vot = classes.get(class).and_then(|class| class.value_of_time).unwrap_or(0.0);
+            it.hours + (it.worth - it.hours) * vot / mean_vot
         };
-        let differences = |seed: &Seed| {
-            Difference::by_iteration(
-                &weighed(&seed.base.iterations),
-                &weighed(&seed.project.iterations),
-                expansion,
-            )
-        };
-        let estimate =
-            Estimate::of(&Vec::from_iter(seeds.iter().map(differences))).in_region(steps.reach, steps.beyond);
+        let estimate = Seed::estimate(seeds, expansion, weighed).in_region(steps.reach, steps.beyond);
         let margins = estimate.margins(expansion, hours / sum(|it| it.base.trips).max(1.0));
         let Interval { mean, low, high } =
             Margins { edge: Seed::edge(seeds), ..margins }.around(estimate.mean(), estimate.steps());
@@ -131,11 +120,4 @@ impl Appraisal {
         };
         format!("\n  benefit  {money} {revenue:+.0} in revenue{}", String::from_iter(classes))
     }
-}
-
-/// A loading without rules has one class, and no totals but its own.
-fn totals(class: &Class, iteration: &Iteration) -> ClassTotals {
-    let &Iteration { trips, unfinished, travel_ms, .. } = iteration;
-    let of_all = ClassTotals { trips_finished: trips - unfinished, travel_ms, ..ClassTotals::default() };
-    ClassTotals::read(class, |name| iteration.loading.totals.get(name).copied()).unwrap_or(of_all)
 }

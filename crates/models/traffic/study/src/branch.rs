@@ -7,6 +7,7 @@ use anyhow::Result;
 use tidewarp::{Share, note};
 use tidewarp_assign::{Changes, CutOff, Equilibrium, Examination, FinishedRun, Iteration, Runner, Stride};
 
+use crate::demand::Responder;
 use crate::project::Project;
 use crate::regions::Strains;
 use crate::runner::{ChainRunner, SideRunner};
@@ -27,6 +28,7 @@ pub struct Branch {
     label: String,
     is_first: bool,
     pub equilibrium: Equilibrium,
+    pub responder: Responder,
     /// By the iterations that it had then.
     pub findings: BTreeMap<usize, Findings>,
     /// That of its last loading, until the findings are made.
@@ -51,11 +53,16 @@ impl Branch {
         start: &Equilibrium,
         (name, project): (&str, Option<&Project>),
         seed: usize,
+        terms: &Terms,
     ) -> Result<Self> {
         let nothing = Changes::new();
         let (title, changes) = project.map_or((name, &nothing), |it| (&it.name, &it.changes));
         let connects = project.is_some_and(|it| it.connected_trips > 0);
-        let connected = connects.then(|| start.connect(runner, name, changes)).transpose()?;
+        let responder = Responder::new(terms, start, project);
+        let connected = match connects {
+            true => Some(start.connect(runner, name, changes)?),
+            false => responder.with_own_trips(runner, start, name, changes)?,
+        };
         let naming = |error: anyhow::Error| {
             if error.is::<CutOff>() { error.context(format!("`{title}`")) } else { error }
         };
@@ -66,7 +73,14 @@ impl Branch {
         let equilibrium = equilibrium.map_err(naming)?;
         runner.discard(connected.iter().map(Equilibrium::plans))?;
         let label = format!("{title}, seed {}", seed + 1);
-        Ok(Self { label, is_first: seed == 0, equilibrium, findings: BTreeMap::new(), examination: None })
+        Ok(Self {
+            label,
+            is_first: seed == 0,
+            equilibrium,
+            responder,
+            findings: BTreeMap::new(),
+            examination: None,
+        })
     }
 
     pub fn iterations(&self) -> &[Iteration] {
@@ -115,6 +129,7 @@ impl Branch {
         for (number, later) in (done + 1..).zip((0..stride.iterations).rev()) {
             let is_own = !runner.has_finished(&search.next_names()[0]);
             tell(number, search.iterate(runner, search.damping(stride.left.saturating_add(later)))?, is_own);
+            self.responder.respond(runner, search)?;
             if let [.., previous, last] = search.own_iterations() {
                 runner.discard_iteration(previous, last)?;
             }

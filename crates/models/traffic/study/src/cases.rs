@@ -124,7 +124,7 @@ impl<'a> Cases<'a> {
             let trial = &self.trials[project];
             let (effort, work) = match (lever, &trial.areas[area].region) {
                 (Lever::Reach, Some(region)) if !trial.is_at_full_reach => {
-                    let next = region.next(&verdict.beyond, verdict.vehicle_hours_saved.mean);
+                    let next = region.next(&verdict.beyond, verdict.benefit().mean);
                     let effort = Effort { area: area + 1, seeds, iterations };
                     let next = self.open(runner, vec![(trial, Some(next))])?;
                     let work = self.work_of(&next, effort);
@@ -207,11 +207,13 @@ impl<'a> Cases<'a> {
     fn reseed(&mut self, runner: &mut ChainRunner, seeds: usize) -> Result<()> {
         let (scenario, Terms { study, skipped_seeds, .. }) = (runner.chain.scenario().clone(), self.terms);
         let is_of_a_sample = self.expansion < study.expansion;
+        let terms = self.terms;
         let more =
             runner.side_by_side(&mut Vec::from_iter(self.starts.len()..seeds), |runner, &mut seed| {
                 let seed = skipped_seeds + seed as u32;
                 Equilibrium::reseed(runner, &scenario, study.rule, &study.history, seed, is_of_a_sample)?
                     .with_overtime(OVERTIME_MS)
+                    .and_then(|start| terms.find_usual_costs(runner, start))
             })?;
         self.starts.extend(more);
         Ok(())
@@ -288,7 +290,9 @@ impl<'a> Cases<'a> {
             runner,
             lacking.collect(),
             |it| (it.1, 1),
-            |runner, &mut (case, start, named, seed)| Ok((case, Branch::start(runner, start, named, seed)?)),
+            |runner, &mut (case, start, named, seed)| {
+                Ok((case, Branch::start(runner, start, named, seed, self.terms)?))
+            },
         )?;
         started.into_iter().for_each(|(case, branch)| cases[case].0.push(branch));
         Ok(())

@@ -107,6 +107,7 @@ impl Comparison {
 
     fn judge(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<ComparisonRecord> {
         let mut verdict = self.iterate(runner, cases)?;
+        crate::demand::zones::write(runner, cases, &mut verdict)?;
         match self.has_no_maps {
             true => cases.discard(runner, &[])?,
             false => last_loadings::drive(runner, cases, &mut verdict, self)?,

@@ -48,7 +48,10 @@ pub fn drive(
     let of_wholes = [PROJECT, BASE].map(|case| format!("whole-{case}-volumes")).into_iter().zip(&wholes);
     let mut loadings = Vec::new();
     for (name, branch) in of_wholes.chain(of_seeds) {
-        let loading = runner.as_driven(branch, last(branch)?, &name)?;
+        let mut loading = runner.as_driven(branch, last(branch)?, &name)?;
+        if !cases.terms.demand.is_fixed() {
+            loading.overrides.push(format!("loading.trips={}", last(branch)?.trips));
+        }
         loadings.push((name, branch, loading));
     }
     let trips = asked.sums_trips.then(|| trips_table(cases.classes.len()));

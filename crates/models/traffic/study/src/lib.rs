@@ -14,6 +14,7 @@ mod changed_rules;
 mod comparison;
 mod counts;
 mod day;
+mod demand;
 mod earlier_work;
 mod extension;
 mod guessed_units;
@@ -51,6 +52,7 @@ use cases::BASE;
 pub use comparison::{Comparison, ComparisonRecord};
 pub use counts::{Counts, CountsFile};
 pub use day::{Day, UsualDay};
+pub use demand::{Demand, OwnTrips};
 pub use lender::Lender;
 pub use names::roads_of;
 pub use project::Project;
@@ -106,6 +108,7 @@ impl Purpose {
                 let sums = [
                     comparison.sums_trips.then_some(TRIP_SUMS),
                     comparison.sums_speeds.then_some(SPEED_SUMS),
+                    (!comparison.terms.demand.is_fixed()).then_some(demand::zones::TABLE),
                 ];
                 let sums = Vec::from_iter(sums.into_iter().flatten());
                 [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..], sums.as_slice()]

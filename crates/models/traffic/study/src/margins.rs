@@ -103,6 +103,11 @@ impl Difference {
         };
         base.iter().zip(project).map(between).collect()
     }
+
+    /// With so many more hours to the project's credit.
+    pub fn plus(self, hours: f64) -> Self {
+        Self { saved: self.saved + hours, ..self }
+    }
 }
 
 /// A project's saving, as far as it has been iterated.

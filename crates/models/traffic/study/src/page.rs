@@ -99,6 +99,7 @@ pub fn html(body: &str, own: &[&str], data: &Value) -> String {
         include_str!("../assets/counts.js"),
         include_str!("../assets/validation.js"),
         include_str!("../assets/changes.js"),
+        include_str!("../assets/demand.js"),
     ];
     tidewarp_web::report_page(
         body,

@@ -22,6 +22,7 @@ pub enum Cause {
     LockedUp,
     UnfinishedTrips,
     NotSettled,
+    DemandNotSettled,
     BrokenBans,
     SampleOnly,
     CutShort,

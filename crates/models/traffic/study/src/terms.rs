@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::demand::Demand;
 use crate::study::{StudyRecord, expanded};
 
 /// What a project has at first, unless the user fixes their number. Ten iterations can show half of a closure's cost.
@@ -44,6 +46,8 @@ pub struct Terms {
     /// If the import expanded a sampled list, how many trips it made of each.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copies: Option<f64>,
+    #[serde(default, skip_serializing_if = "Demand::is_fixed")]
+    pub demand: Demand,
     pub study_folder: PathBuf,
     pub study: StudyRecord,
 }
@@ -77,10 +81,32 @@ impl Terms {
         Effort { area: 0, seeds: self.first_seeds(), iterations: self.iterations.unwrap_or(FIRST_ITERATIONS) }
     }
 
-    /// `None` if projects are judged on the whole network.
+    /// `None` if projects are judged on the whole network. They are where demand responds, since a region has only the study's trips.
     pub fn first_reach_minutes(&self) -> Option<u32> {
+        self.reach_for_fixed_demand().filter(|_| self.demand.is_fixed())
+    }
+
+    fn reach_for_fixed_demand(&self) -> Option<u32> {
         let usual = (self.links() > MOST_LINKS_JUDGED_WHOLE).then_some(FIRST_REACH_MINUTES);
         self.region_minutes.or(usual).filter(|&it| it > 0)
+    }
+
+    /// Refuses demand that responds, if that takes a project out of its region and over the budget.
+    pub fn check_demand(&self) -> Result<()> {
+        if self.demand.is_fixed() || self.reach_for_fixed_demand().is_none() {
+            return Ok(());
+        }
+        let effort = self.first_effort();
+        let work = effort.seeds * (2 * effort.iterations + self.usual_iterations());
+        ensure!(
+            self.affords(effort, work as f64),
+            "a region cannot allow for the trips that a project induces, so it must be judged on the whole network, and that \
+             is over the budget; give --budget {work}, or fewer --seeds and --iterations, or leave demand fixed"
+        );
+        tidewarp::note(format_args!(
+            "Demand responds, so projects are judged on the whole network and in no region"
+        ));
+        Ok(())
     }
 
     /// Whether a verdict could rest on so many iterations.

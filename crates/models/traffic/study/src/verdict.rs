@@ -7,6 +7,8 @@ use tidewarp_report::measures::{SpeedGroup, TripGroup};
 use crate::appraisal::Appraisal;
 use crate::branch::Branch;
 use crate::cases::{BASE, Cases};
+use crate::demand::Assumption;
+use crate::demand::surplus::{self, Account, Surplus};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Lever, Margins, Steps, later_half};
 use crate::regions::Beyond;
@@ -27,10 +29,15 @@ pub struct Verdict {
     /// Why the effect is [`Effect::Unknown`].
     #[serde(default)]
     pub doubts: Vec<Doubt>,
+    #[serde(default)]
+    pub demand: Assumption,
     /// Positive if the project saves time.
     pub vehicle_hours_saved: Interval,
+    /// The records of earlier releases lack it.
+    #[serde(flatten)]
+    pub gain: Option<Gain>,
     pub confidence: f64,
-    /// What makes up that interval.
+    /// What makes up the interval of the [benefit](Self::benefit).
     #[serde(default)]
     pub margins: Margins,
     #[serde(default)]
@@ -59,6 +66,18 @@ pub struct Verdict {
     pub remarks: Vec<String>,
 }
 
+/// What travellers gain by a project, in hours of a vehicle.
+#[derive(Serialize, Deserialize)]
+pub struct Gain {
+    /// Their surplus, of which tolls are a loss.
+    pub surplus_hours: Interval,
+    /// The same with the tolls given back, since somebody collects them. With fixed demand it is the vehicle-hours saved.
+    pub benefit_hours: Interval,
+    pub trips_base: f64,
+    pub trips_project: f64,
+    pub surplus: Surplus,
+}
+
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Effect {
@@ -73,6 +92,9 @@ pub enum Effect {
 #[derive(Serialize, Deserialize)]
 pub struct Seed {
     pub vehicle_hours_saved: f64,
+    /// In each iteration, if demand responds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub benefit_hours_by_iteration: Vec<f64>,
     /// How much more is saved if drivers at forks think the queues there a little longer, than if they think them shorter.
     #[serde(default)]
     pub tipping: f64,
@@ -86,14 +108,40 @@ impl Seed {
         mean(seeds.iter().map(|seed| seed.tipping)).abs()
     }
 
+    /// In hours, over the averaged iterations.
+    pub fn benefit(&self) -> f64 {
+        match &self.benefit_hours_by_iteration[..] {
+            [] => self.vehicle_hours_saved,
+            all => mean(later_half(all).iter().copied()),
+        }
+    }
+
+    /// Of the vehicle-hours saved, and the project's gain in some other figure.
+    pub fn estimate(seeds: &[Self], expansion: f64, other: impl Fn(usize, Account) -> f64) -> Estimate {
+        let differences = |seed: &Self| {
+            let of_hours =
+                Difference::by_iteration(&seed.base.iterations, &seed.project.iterations, expansion);
+            of_hours.into_iter().zip(seed.gains(&other)).map(|(saved, more)| saved.plus(more)).collect()
+        };
+        Estimate::of(&Vec::from_iter(seeds.iter().map(differences)))
+    }
+
     /// Each one's figures after an effort, in the area of that effort.
     fn all(cases: &Cases, project: usize, Effort { area, seeds, iterations }: Effort) -> Vec<Self> {
+        let own = cases.trials[project].project;
+        let responds = cases.terms.demand.assumed_for(own) != Assumption::Fixed;
         let seed = |(base, project): (&Branch, &Branch)| {
             let findings = base.findings.get(&iterations).zip(project.findings.get(&iterations));
             let tipping = findings.map_or(0.0, |(base, project)| base.tipping - project.tipping);
-            let [base, project] =
-                [base, project].map(|it| Case::of(&it.iterations()[..iterations], cases.expansion));
-            Self { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, tipping, base, project }
+            let [base, project] = [(base, true), (project, false)].map(|(it, is_base)| {
+                let accounts = Account::all(cases, own, it, is_base, iterations);
+                Case::of(&it.iterations()[..iterations], accounts, cases.expansion, responds)
+            });
+            let vehicle_hours_saved = base.vehicle_hours - project.vehicle_hours;
+            let seed =
+                Self { vehicle_hours_saved, benefit_hours_by_iteration: Vec::new(), tipping, base, project };
+            let benefits = if responds { seed.gains(|_, it| it.worth - it.hours) } else { Vec::new() };
+            Self { benefit_hours_by_iteration: benefits, ..seed }
         };
         let [base, project] = cases.pair(project, area);
         base.iter().zip(project).take(seeds).map(seed).collect()
@@ -116,8 +164,14 @@ pub struct Case {
     pub vehicle_hours: f64,
     pub gap: f64,
     pub vehicle_hours_by_iteration: Vec<f64>,
+    /// If demand responds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trips_by_iteration: Vec<u64>,
     #[serde(skip)]
     pub iterations: Vec<Iteration>,
+    /// By iteration, and then by class.
+    #[serde(skip)]
+    pub accounts: Vec<Vec<Account>>,
     /// The vehicles that left each link in the last loading, by the link's number. Only a finished comparison has them.
     #[serde(skip)]
     pub volumes: Vec<u32>,
@@ -129,13 +183,23 @@ pub struct Case {
 }
 
 impl Case {
-    fn of(iterations: &[Iteration], expansion: f64) -> Self {
+    fn mean_trips(&self, expansion: f64) -> f64 {
+        expansion * mean(later_half(&self.iterations).iter().map(|it| it.trips as f64))
+    }
+
+    fn of(iterations: &[Iteration], accounts: Vec<Vec<Account>>, expansion: f64, responds: bool) -> Self {
         let hours = Vec::from_iter(iterations.iter().map(|iteration| expansion * iteration.vehicle_hours()));
         Self {
             vehicle_hours: mean(later_half(&hours).iter().copied()),
             gap: mean(later_half(iterations).iter().map(|iteration| iteration.gap)),
             vehicle_hours_by_iteration: hours,
+            trips_by_iteration: iterations
+                .iter()
+                .filter(|_| responds)
+                .map(|it| expanded(it.trips, expansion))
+                .collect(),
             iterations: iterations.into(),
+            accounts,
             volumes: Vec::new(),
             trips: Vec::new(),
             speeds: Vec::new(),
@@ -149,10 +213,7 @@ impl Verdict {
         let (trial, expansion, study) = (&cases.trials[project], cases.expansion, &cases.terms.study);
         let effort @ Effort { area, iterations, .. } = cases.effort(project)?;
         let (seeds, region) = (Seed::all(cases, project, effort), trial.areas[area].region.as_ref());
-        let differences = |seed: &Seed| {
-            Difference::by_iteration(&seed.base.iterations, &seed.project.iterations, expansion)
-        };
-        let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
+        let estimate = Seed::estimate(&seeds, expansion, |_, it| it.worth);
         let effect = estimate.mean();
 
         let [bases, projects] = cases.pair(project, area);
@@ -165,7 +226,7 @@ impl Verdict {
         let smaller =
             region.and(area.checked_sub(1)).map(|area| Seed::all(cases, project, Effort { area, ..effort }));
         let is_unchecked = region.is_some() && smaller.is_none();
-        let reach = smaller.map_or(0.0, |seeds| effect - mean(seeds.iter().map(|it| it.vehicle_hours_saved)));
+        let reach = smaller.map_or(0.0, |seeds| effect - mean(seeds.iter().map(Seed::benefit)));
         let estimate = estimate.in_region(reach, beyond.hours_saved());
         let (steps, trip_hours) = (estimate.steps(), study.vehicle_hours / study.trips.max(1) as f64);
         let mut margins = Margins { edge: Seed::edge(&seeds), ..estimate.margins(expansion, trip_hours) };
@@ -182,6 +243,26 @@ impl Verdict {
         let (saved, matters) =
             (margins.around(effect, steps), |hours| margins.is_outweighed_by(hours, effect));
 
+        // The other figures share all margins but those that their own iterations give.
+        let interval_of = |other: fn(usize, Account) -> f64| {
+            let own = Seed::estimate(&seeds, expansion, other).in_region(reach, steps.beyond);
+            let Margins { seeds, rounding, .. } = own.margins(expansion, trip_hours);
+            Margins { seeds, rounding, ..margins }.around(own.mean(), own.steps())
+        };
+        let demand = cases.terms.demand.assumed_for(trial.project);
+        let is_elastic = matches!(demand, Assumption::Elastic { .. });
+        let trips = |case: fn(&Seed) -> &Case| match region {
+            Some(_) => study.trips as f64,
+            None => mean(seeds.iter().map(|seed| case(seed).mean_trips(expansion))),
+        };
+        let gain = Gain {
+            surplus_hours: interval_of(|_, it| it.worth - it.tolls),
+            benefit_hours: saved,
+            trips_base: trips(|seed| &seed.base),
+            trips_project: trips(|seed| &seed.project),
+            surplus: Surplus::of(&seeds, &surplus::classes_of(cases), is_elastic),
+        };
+
         let searches =
             |case: fn(&Seed) -> &Case| Vec::from_iter(seeds.iter().map(|seed| &case(seed).iterations[..]));
         let courses = [(BASE, &searches(|seed| &seed.base)), (PROJECT, &searches(|seed| &seed.project))];
@@ -189,6 +270,8 @@ impl Verdict {
         let doubts = courses.map(|(name, seeds)| doubt_of(name, standard, expansion, seeds));
         let [bases_gap, projects_gap] = courses.map(|(name, seeds)| gap_remark(name, standard, seeds));
         let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
+        doubts.extend(surplus::doubt_of(BASE, seeds.iter().map(|seed| &seed.base)));
+        doubts.extend(surplus::doubt_of(PROJECT, seeds.iter().map(|seed| &seed.project)));
         let mut levers = Vec::from_iter((is_unchecked || matters(steps.beyond)).then_some(Lever::Reach));
         levers.extend(if doubts.is_empty() { margins.levers(effect) } else { vec![Lever::Iterations] });
         let of_both = |cause, text| Doubt { cause, case: None, text };
@@ -234,7 +317,9 @@ impl Verdict {
                 _ => Effect::None,
             },
             doubts,
-            vehicle_hours_saved: saved,
+            demand,
+            vehicle_hours_saved: interval_of(|_, _| 0.0),
+            gain: Some(gain),
             confidence: CONFIDENCE,
             margins,
             steps,
@@ -243,14 +328,26 @@ impl Verdict {
             project_vehicle_hours: elsewhere + mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
             appraisal: Appraisal::of(&seeds, &cases.classes, expansion, steps),
             iterations,
-            work: trial.work,
+            work: trial.work + (seeds.len() * cases.terms.usual_iterations()) as f64,
             seeds,
             has_settled,
             levers,
             beyond,
-            remarks: remarks.into_iter().flatten().collect(),
+            remarks: cases
+                .terms
+                .demand
+                .warnings_for(trial.project)
+                .iter()
+                .cloned()
+                .chain(remarks.into_iter().flatten())
+                .collect(),
         };
         Some(if is_unchecked || trial.reached.is_none() { verdict.cut_short() } else { verdict })
+    }
+
+    /// What its effect and its place in a ranking go by.
+    pub fn benefit(&self) -> Interval {
+        self.gain.as_ref().map_or(self.vehicle_hours_saved, |gain| gain.benefit_hours)
     }
 
     /// For one whose iterations were to go on.

@@ -5,10 +5,12 @@ use tidewarp::Folder;
 use crate::appraisal::Appraisal;
 use crate::changed_links::listing;
 use crate::comparison::ComparisonRecord;
+use crate::demand::Assumption;
 use crate::interval::Interval;
 use crate::margins::{Margins, Steps};
 use crate::standing::Cause;
-use crate::verdict::{Effect, Verdict};
+use crate::study::percent;
+use crate::verdict::{Effect, Gain, Verdict};
 
 pub const CLONES: &str = "The study is of a sample, and the whole table is not at hand, so its trips were cloned to full size for \
                           this verdict. The interval is wider for the chance of which trips were sampled.";
@@ -63,6 +65,53 @@ pub fn drift_warning(Margins { drift, .. }: Margins, iterations: usize) -> Strin
     )
 }
 
+pub fn unsettled_demand_warning(case: &str, share: f64) -> String {
+    format!(
+        "In the {case} case: The trips that are made still differ by {} from those that their costs call for, so demand has not \
+         settled. Give more --iterations.",
+        percent(share)
+    )
+}
+
+const FIXED: &str = "fixed, so no trip is induced or given up; --elasticity lets it respond";
+
+/// For a ranking's closing report.
+pub fn demands_in_words<'a>(verdicts: impl Iterator<Item = &'a Verdict>) -> String {
+    let responding = Vec::from_iter(verdicts.map(|it| &it.demand).filter(|&it| *it != Assumption::Fixed));
+    let figures = "so the hours saved are travellers' surplus and any tolls";
+    match responding[..] {
+        [] => FIXED.into(),
+        [Assumption::Elastic { elasticity, .. }, ..] => format!("elastic, at {elasticity}, {figures}"),
+        _ => format!("{} of the projects have their own trips, {figures}", responding.len()),
+    }
+}
+
+/// For a comparison's. Each begins with a line break.
+fn demand_lines(verdict: &Verdict) -> String {
+    let Some(Gain { surplus_hours, trips_base, trips_project, surplus, .. }) = &verdict.gain else {
+        return String::new();
+    };
+    let more = 100.0 * (trips_project - trips_base) / trips_base.max(1.0);
+    let trips =
+        format!("{trips_base:.0} trips in the base, {trips_project:.0} with the project ({more:+.2}%)");
+    let demand = match &verdict.demand {
+        Assumption::Fixed => return format!("\n  demand   {FIXED}"),
+        Assumption::Elastic { elasticity, .. } => format!("elastic, at {elasticity}: {trips}"),
+        Assumption::Given { file, .. } => format!("from {file}: {trips}"),
+    };
+    let (Interval { mean, low, high }, revenue) = (surplus_hours, surplus.revenue_hours);
+    let tolls = if revenue.abs() < 0.05 {
+        String::new()
+    } else {
+        format!("; the verdict adds {revenue:+.1} for tolls")
+    };
+    format!(
+        "\n  demand   {demand}\n  \
+         surplus  {mean:+.1} hours ({low:+.1} to {high:+.1}): {:+.1} to existing trips, {:+.1} to new ones{tolls}",
+        surplus.existing_hours, surplus.new_hours
+    )
+}
+
 fn in_words(hours_saved: f64) -> String {
     format!("{} {:.1}", if hours_saved < 0.0 { "costs" } else { "saves" }, hours_saved.abs())
 }
@@ -70,7 +119,12 @@ fn in_words(hours_saved: f64) -> String {
 pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
     let ComparisonRecord { project, changes, digest, wall_s, verdict: record, .. } = record;
     let Verdict { base_vehicle_hours, project_vehicle_hours, iterations, .. } = record;
-    let Interval { mean, low, high } = record.vehicle_hours_saved;
+    let Interval { mean, low, high } = record.benefit();
+    let unit = match &record.gain {
+        _ if record.demand == Assumption::Fixed => "vehicle-hours",
+        Some(gain) if gain.surplus.revenue_hours != 0.0 => "hours of travellers' surplus and tolls",
+        _ => "hours of travellers' surplus",
+    };
     let Margins { seeds: noise, drift, sample, edge, rounding, border } = record.margins;
     let (verdict, range) = match record.effect {
         Effect::Unknown => {
@@ -82,19 +136,16 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
                 Some(Cause::FarBottleneck) => "it changes queues beyond its region",
                 Some(Cause::LockedUp) => "the network locks up",
                 Some(Cause::UnfinishedTrips) => "some trips never arrive",
+                Some(Cause::DemandNotSettled) => "demand has not settled",
                 Some(Cause::NotSettled) | None => "routes have not settled",
             };
             (
                 format!("gets no verdict, since {why}"),
-                format!("{} so far, give or take {:.1}", in_words(mean), record.vehicle_hours_saved.margin()),
+                format!("{} so far, give or take {:.1}", in_words(mean), record.benefit().margin()),
             )
         }
-        Effect::Saves => {
-            (format!("{} vehicle-hours", in_words(mean)), format!("saves {low:.1} to {high:.1}"))
-        }
-        Effect::Costs => {
-            (format!("{} vehicle-hours", in_words(mean)), format!("costs {:.1} to {:.1}", -high, -low))
-        }
+        Effect::Saves => (format!("{} {unit}", in_words(mean)), format!("saves {low:.1} to {high:.1}")),
+        Effect::Costs => (format!("{} {unit}", in_words(mean)), format!("costs {:.1} to {:.1}", -high, -low)),
         Effect::None => (
             if mean.abs() > noise {
                 "has an effect that is too uncertain to call"
@@ -118,15 +169,16 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
         Effect::Unknown => "which is not to be relied on".into(),
         _ => format!("with {:.0}% confidence", 100.0 * record.confidence),
     };
+    let demand = demand_lines(record);
     let appraisal = record.appraisal.as_ref().map(Appraisal::lines).unwrap_or_default();
-    let seeds = Vec::from_iter(record.seeds.iter().map(|seed| in_words(seed.vehicle_hours_saved)));
+    let seeds = Vec::from_iter(record.seeds.iter().map(|seed| in_words(seed.benefit())));
     format!(
         "The project `{project}` {verdict}\n  \
-         effect   {range} vehicle-hours, {confidence}\n  \
+         effect   {range} {unit}, {confidence}\n  \
          margin   {noise:.1} for noise, {drift:.1} for drift{others}\n  \
          seeds    {}\n  \
          changes  {}\n  \
-         totals   {base_vehicle_hours:.1} vehicle-hours in the base, {project_vehicle_hours:.1} with the project{appraisal}\n  \
+         totals   {base_vehicle_hours:.1} vehicle-hours in the base, {project_vehicle_hours:.1} with the project{demand}{appraisal}\n  \
          work     {iterations} iterations of each case and seed, in {wall_s:.1} s\n  \
          digest   {digest}\n  \
          results  {}",

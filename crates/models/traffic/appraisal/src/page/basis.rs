@@ -3,10 +3,15 @@
 use super::html::{Html, element, table, text, within};
 use crate::inputs::{Inputs, Rules, Settings};
 use crate::series::{Series, Year};
+use crate::worth::Project;
 
-const LIMITS: &str = "The same trips are made with and without the project, so induced traffic is not counted. Nor are \
-                      periods that were not modelled, reliability, delays during the works, or taxes. The intervals cover \
-                      the model's noise, and not errors in the forecasts, values or costs.";
+const FIXED: &str =
+    "The same trips are made with and without the project, so induced traffic is not counted.";
+const RESPONDING: &str =
+    "Demand responds to the project, so time and running costs are the gain in travellers' surplus.";
+const MIXED: &str = "Demand responds in only some of the runs, and the others count no induced traffic.";
+const LIMITS: &str = "The figures leave out periods that were not modelled, reliability, delays during the works, and taxes. \
+                      The intervals cover the model's noise, and not errors in the forecasts, values or costs.";
 
 pub fn heading(settings: &Settings) -> Html {
     let Settings { currency, price_year, opening_year, last_year, .. } = settings;
@@ -21,7 +26,14 @@ pub fn heading(settings: &Settings) -> Html {
     element("p class=\"terms\"", words)
 }
 
-pub fn section(inputs: &Inputs) -> Html {
+pub fn section(inputs: &Inputs, projects: &[Project]) -> Html {
+    let mut are_fixed =
+        projects.iter().flat_map(|it| &it.findings).map(|(_, it)| it.verdict.has_fixed_demand());
+    let demand = match (are_fixed.clone().all(|is| is), are_fixed.any(|is| is)) {
+        (true, _) => FIXED,
+        (_, true) => MIXED,
+        _ => RESPONDING,
+    };
     let (settings, values) = (&inputs.settings, &inputs.values);
     let rule = match settings.rules() {
         Rules::Usdot => {
@@ -42,5 +54,5 @@ pub fn section(inputs: &Inputs) -> Html {
         .map(|(name, it)| vec![text(name), ends(&it.person_hour), ends(&it.occupancy), ends(&it.running)]);
     let running = format!("Cost per {}", values.distance.name.trim_end_matches('s'));
     let used = table("table", &["Class", "Value of a person-hour", "Persons in a vehicle", &running], rows);
-    super::section("Basis", within("div", [element("p", format!("{rule} {LIMITS}")), used]))
+    super::section("Basis", within("div", [element("p", format!("{rule} {demand} {LIMITS}")), used]))
 }

@@ -45,7 +45,7 @@ fn list(inputs: &Inputs, projects: &[Project], warnings: &[String]) -> Vec<u8> {
         basis::heading(&inputs.settings),
         table("table class=\"list\"", &headings, projects.iter().enumerate().map(row)),
         messages("To bear in mind", &Vec::from_iter(warnings.iter().chain(&remarks))),
-        basis::section(inputs),
+        basis::section(inputs, projects),
     ];
     document("Appraisal", body)
 }

@@ -24,7 +24,7 @@ pub fn page(project: &Project, [place, count]: [usize; 2], inputs: &Inputs, warn
         messages("To bear in mind", &Vec::from_iter(project.remarks.iter().chain(warnings))),
         section("Present values", present_values(project)),
         section("What was modelled", modelled(project)),
-        basis::section(inputs),
+        basis::section(inputs, std::slice::from_ref(project)),
         by_year(project, settings),
         messages("What the model warned of", &Vec::from_iter(BTreeSet::from_iter(of_runs))),
     ];
@@ -73,7 +73,7 @@ fn present_values(project: &Project) -> Html {
 
 fn modelled(project: &Project) -> Html {
     let row = |(Run { row, .. }, Finding { verdict, savings }): &(&Run, &Finding)| {
-        let (hours, tenths) = (verdict.vehicle_hours_saved, |hours: f64| format!("{hours:.1}"));
+        let (hours, tenths) = (verdict.benefit(), |hours: f64| format!("{hours:.1}"));
         let saved = match savings {
             Ok(_) => format!("{} ({})", tenths(hours.mean), range(hours, tenths)),
             Err(_) => "withheld".into(),
@@ -82,7 +82,10 @@ fn modelled(project: &Project) -> Html {
             .map(text)
             .into()
     };
-    let headings = ["Run", "Year", "Period", "Times a year", "Vehicle-hours saved each time"];
+    let is_fixed = project.findings.iter().all(|(_, it)| it.verdict.has_fixed_demand());
+    let saved =
+        if is_fixed { "Vehicle-hours saved each time" } else { "Hours of surplus and tolls each time" };
+    let headings = ["Run", "Year", "Period", "Times a year", saved];
     table("table", &headings, project.findings.iter().map(row))
 }
 

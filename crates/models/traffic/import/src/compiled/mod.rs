@@ -19,7 +19,7 @@ use tidewarp_traffic::{Link, Signal};
 
 pub use read::Compiled;
 pub use rewrite::TripCopy;
-pub use unrouted::{FIRST_SKIPPED_TRIP, Unrouted};
+pub use unrouted::{FIRST_ADDED_TRIP, FIRST_SKIPPED_TRIP, Unrouted};
 pub use write::compile;
 
 /// A bit's position in the routes, and the destination.

@@ -41,7 +41,7 @@ impl Compiled {
     }
 
     /// All that routing needs of them, under the file's own numbers.
-    fn roads(&self) -> Result<Roads, &'static str> {
+    pub fn roads(&self) -> Result<Roads, &'static str> {
         let node =
             |lp| Node { id: String::new(), position: None, centroid: self.is_centroid(lp), zone: None };
         let link = |(number, id)| {

@@ -10,6 +10,8 @@ use super::{Compiled, Section};
 use crate::demand::{Period, Trip};
 use crate::roads::Roads;
 
+/// The trips that a project adds are [numbered](crate::added_trip) from here.
+pub const FIRST_ADDED_TRIP: u32 = 2_000_000_000;
 /// Where a project connects them, they are numbered from here.
 pub const FIRST_SKIPPED_TRIP: u32 = 4_000_000_000;
 

@@ -1,6 +1,6 @@
 //! The readers. Each turns a folder of one format's files into a [`Dataset`].
 
-mod demand_tables;
+pub mod demand_tables;
 mod gmns;
 mod input;
 mod matsim;

@@ -137,6 +137,12 @@ impl OdTable {
         self.cells.iter().any(|cell| cell.group.class.is_some())
     }
 
+    /// Whether a cell's whole trips, or their periods, depend on the cells before it.
+    pub fn is_rounded(&self) -> bool {
+        self.cells.iter().any(|cell| !cell.parts.is_multiple_of(PARTS))
+            || self.profiles.iter().any(|profile| profile.parts().count() > 1)
+    }
+
     /// The times in which vehicles leave.
     pub fn spans(&self) -> BTreeSet<Period> {
         let driven =

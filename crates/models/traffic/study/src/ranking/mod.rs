@@ -58,6 +58,7 @@ impl Ranking {
         if self.sums_travel {
             travel::record(self, &mut runner, &cases)?;
         }
+        crate::demand::zones::discard(&mut runner, &cases)?;
         cases.discard(&mut runner, &[])?;
         outputs::save(self, &mut runner, &cases, State::Finished)?.finish(runner.chain)
     }

@@ -29,7 +29,7 @@ pub struct Order {
 impl Order {
     pub fn of(ranking: &Ranking, verdicts: &[Option<Verdict>]) -> Self {
         let figures = ranking.projects.iter().zip(verdicts).map(|(project, verdict)| {
-            let saved = verdict.as_ref()?.vehicle_hours_saved;
+            let saved = verdict.as_ref()?.benefit();
             match ranking.by {
                 Measure::Hours => Some(saved),
                 Measure::HoursPerCost => per_cost(saved, project.cost),

@@ -19,11 +19,12 @@ use crate::page;
 use crate::runner::{ChainRunner, check_own};
 use crate::study::State;
 use crate::verdict::{Effect, Verdict};
-use crate::verdict_words::CLONES;
+use crate::verdict_words::{CLONES, demands_in_words};
 
 const TABLE: &str = "ranking.csv";
 const HEADINGS: &str = "project,vehicle_hours_saved,low,high,effect,rank,best_rank,worst_rank,settled,iterations,\
-                        cost,hours_per_cost,hours_per_cost_low,hours_per_cost_high,net_benefit";
+                        cost,hours_per_cost,hours_per_cost_low,hours_per_cost_high,net_benefit,\
+                        benefit_hours,benefit_low,benefit_high,surplus_hours,surplus_low,surplus_high,trips_base,trips_project";
 pub const OUTPUTS: [&str; 3] = [RankingRecord::NAME, TABLE, "iterations.parquet"];
 
 /// `ranking.json`.
@@ -80,7 +81,7 @@ pub(super) fn save(
             worst_rank,
             settled: state == State::Finished && verdict.as_ref().is_some_and(is_settled),
             cost: project.cost,
-            hours_per_cost: verdict.as_ref().and_then(|it| per_cost(it.vehicle_hours_saved, project.cost)),
+            hours_per_cost: verdict.as_ref().and_then(|it| per_cost(it.benefit(), project.cost)),
             changes: project.changed_links.clone(),
             warnings: verdict.iter().flat_map(Verdict::warnings).collect(),
             verdict,
@@ -166,12 +167,15 @@ impl RankingRecord {
         let rows = self.projects.iter().map(|it| {
             let verdict = it.verdict.as_ref();
             let benefit = verdict.and_then(|it| it.appraisal.as_ref()?.net_benefit);
+            let gain = verdict.and_then(|it| it.gain.as_ref());
             (
                 (&it.project, cells(verdict.map(|it| it.vehicle_hours_saved))),
                 verdict.map_or(Effect::Unknown, |it| it.effect),
                 (it.rank, it.best_rank, it.worst_rank, it.settled, verdict.map_or(0, |it| it.iterations)),
                 (it.cost, cells(it.hours_per_cost)),
                 benefit.map(|it| it.mean),
+                [verdict.map(Verdict::benefit), gain.map(|it| it.surplus_hours)].map(cells),
+                (gain.map(|it| it.trips_base), gain.map(|it| it.trips_project)),
             )
         });
         Ok(folder.write(TABLE, &csv_table(HEADINGS, rows))?)
@@ -185,8 +189,8 @@ impl RankingRecord {
     /// For the terminal. Its later lines are indented.
     pub fn table(&self) -> String {
         let line = |Ranked { project, rank, settled, hours_per_cost, verdict, .. }: &Ranked| {
-            let Verdict { vehicle_hours_saved: Interval { mean, low, high }, effect, iterations, .. } =
-                verdict.as_ref()?;
+            let verdict @ Verdict { effect, iterations, .. } = verdict.as_ref()?;
+            let Interval { mean, low, high } = verdict.benefit();
             let remark = match effect {
                 Effect::Unknown => " (no verdict)",
                 _ if !settled => " (not settled)",
@@ -208,10 +212,11 @@ impl RankingRecord {
 
     fn closing_report(&self, folder: &Folder) -> String {
         format!(
-            "Ranked {} projects in {:.1} s\n  {}\n  digest   {}\n  table    {}",
+            "Ranked {} projects in {:.1} s\n  {}\n  demand   {}\n  digest   {}\n  table    {}",
             self.projects.len(),
             self.wall_s,
             self.table(),
+            demands_in_words(self.projects.iter().filter_map(|it| it.verdict.as_ref())),
             self.digest,
             folder.path().join(TABLE).display()
         )

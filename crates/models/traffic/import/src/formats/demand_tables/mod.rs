@@ -154,6 +154,11 @@ pub fn choose(
         return Err(Place::whole(&folder.path).error(format!("found no {usual_name}"), fix));
     }
     let path = folder.choose(options.demand.as_deref(), candidates, usual_name, "--demand", notes)?;
+    named(path, notes)
+}
+
+/// The table at this path, or those that it lists.
+pub fn named(path: PathBuf, notes: &mut Notes) -> Result<Vec<DemandFile>> {
     if plain_name(&path).ends_with(".toml") {
         return list::read(&path, notes);
     }
