@@ -172,6 +172,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [reserved-lanes](reserved-lanes.md) | How does a link of one queue keep a lane for car pools? |
 | [trips-with-no-way](trips-with-no-way.md) | What is the verdict on a project that connects trips, or delays them into a ban? |
 | [appraisal](appraisal.md) | How does a ranking become a benefit-cost ratio? |
+| [responding-demand](responding-demand.md) | How is a project judged whose trips differ from the base's? |
 | [ledger](ledger.md) | How does `measure` know which link caused a delay? |
 | [emissions](emissions.md) | How does each link's speed count, by class and zone and under every seed? |
 | [money](money.md) | When may time be given in money, and who says which links are a toll road's? |

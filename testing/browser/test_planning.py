@@ -70,3 +70,17 @@ def test_work_that_was_killed_has_a_page_with_its_figures(page, town, tmp_path, 
     page.goto((tmp_path / "report.html").as_uri())
     expect(page.locator("#warnings")).to_contain_text("not finished")
     assert any(character.isdigit() for character in figure(page, label).inner_text())
+
+
+def test_pages_show_the_traffic_that_a_project_induces(page, town):
+    options = [town / "study", "--elasticity", "-0.5", "--seeds", "2", "--iterations", "10", "--sequential"]
+    tidewarp("compare", *options, "--project", town / "project.toml", "--out", town / "elastic")
+    record = json.loads((town / "elastic/comparison.json").read_text())
+    induced = record["trips_project"] - record["trips_base"]
+    page.goto((town / "elastic/report.html").as_uri())
+    assert induced > 20 and number(figure(page, "Induced trips").inner_text()) == pytest.approx(induced, abs=1)
+    assert number(rows(page, "Surplus by zone of origin")[0][2][0]) == pytest.approx(record["surplus"]["zones"][0]["existing_hours"], abs=0.6)
+    tidewarp("rank", *options, town / "project.toml", "--out", town / "elastic-board")
+    page.goto((town / "elastic-board/report.html").as_uri())
+    [shown] = rows(page, "The projects, best first")
+    assert [number(cell[0]) for cell in shown[2:4]] == pytest.approx([record["surplus_hours"]["mean"], induced], rel=0.01)
