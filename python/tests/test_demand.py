@@ -6,7 +6,6 @@ from pathlib import Path
 
 import demand_oracle as oracle
 import pytest
-
 import tidewarp
 
 pytestmark = pytest.mark.filterwarnings("ignore::tidewarp.ResultWarning")
