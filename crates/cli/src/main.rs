@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use tidewarp_assign::{
     Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
-    Stretch, StretchAccount,
+    Stretch,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -17,7 +17,6 @@ fn main() -> ExitCode {
     tidewarp::Models::default()
         .with::<tidewarp_phold::Phold>()
         // The runs of a study come first, since the plain models would take their scenarios too.
-        .with::<StretchAccount>()
         .with::<Stretch<City>>()
         .with::<Stretch<Imported>>()
         .with::<FirstPlans<City>>()

@@ -24,7 +24,7 @@ pub use commands::run::{Launcher, Options as RunOptions};
 pub use options::Unattended;
 pub use own_commands::Commands;
 pub use program::Models;
-pub use tidewarp_chain::{Chain, ChainStatus, ChainedRun, Share, Side};
+pub use tidewarp_chain::{Chain, ChainStatus, ChainedRun, Room, Share, Side};
 pub use tidewarp_model::{
     Array, ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting,
     Shelf, Table, Time, Total, TotalFormat, Zeroable, hash,

@@ -3,6 +3,7 @@
 mod cancelling;
 mod custody;
 mod exact_json;
+mod excerpt;
 mod going_on;
 mod lending;
 mod record;
@@ -27,7 +28,7 @@ use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path, hash_of};
 pub use repeating::Command;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-pub use side_by_side::{Share, Side, needs_no_workers};
+pub use side_by_side::{Room, Share, Side, needs_no_workers};
 pub use standing::ChainStatus;
 use tidewarp_model::{EarlierRun, Scenario};
 use tidewarp_results::{Folder, Needs, State, Writer, hex};
@@ -74,6 +75,8 @@ pub struct Chain<'a> {
     recipes: HashMap<String, remaking::Recipe>,
     /// The ids under which agents have lost some of a run's tables.
     lost: HashSet<String>,
+    /// Those of the runs in the folder that the cluster has been found to have too.
+    found_on_cluster: HashSet<String>,
     /// The largest scenario that it has had, with the tables that went along.
     most_bytes_sent: u64,
     /// What the chain's command writes at the top of the folder.
@@ -247,6 +250,7 @@ impl<'a> Chain<'a> {
             unconfirmed: HashSet::new(),
             recipes: HashMap::new(),
             lost: HashSet::new(),
+            found_on_cluster: HashSet::new(),
             most_bytes_sent: 0,
             outputs,
             access,

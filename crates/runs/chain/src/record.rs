@@ -36,9 +36,9 @@ pub struct ChainedRun {
     pub totals: BTreeMap<String, Value>,
     /// How often it went back to a checkpoint after a failure.
     pub recoveries: u64,
-    /// The summary's.
+    /// That of its workers and agents, or of the threads that carried it out in the command's process.
     #[serde(default)]
-    cpu_s: f64,
+    pub cpu_s: f64,
 }
 
 impl ChainedRun {

@@ -37,13 +37,13 @@ pub(crate) struct Errand<'a> {
     model: Box<dyn AnyModel>,
     venue: Venue,
     scratch: Option<Arc<Writer>>,
-    solo_bytes: Option<u64>,
+    share: Share,
     models: &'a ModelSet,
     interrupt: Arc<Interrupt>,
 }
 
 pub(crate) struct Done {
-    name: String,
+    pub name: String,
     pub run: ChainedRun,
     pub tables: Vec<Table>,
     /// Unless agents have them.
@@ -57,12 +57,17 @@ impl Errand<'_> {
     }
 
     pub(crate) fn carry_out(self, may_spread: bool) -> anyhow::Result<Done> {
-        let Self { name, id, scenario, model, venue, scratch, solo_bytes, models, interrupt, .. } = self;
+        let Self { name, id, scenario, model, venue, scratch, share, models, interrupt, .. } = self;
         let (spec, stopwatch) = (model.spec(), Stopwatch::start());
         let task = Task { scenario: &scenario, model, models, stopwatch: &stopwatch, interrupt: &interrupt };
-        let usual = if may_spread { Cores::Spare } else { Cores::Usual };
-        let cores = solo_bytes.map_or(usual, |bytes| Cores::One { bytes });
-        let (summary, files) = venue.run_for_others(&id, scratch.as_ref(), cores, task)?;
+        let cores = match (share, &venue) {
+            (Share::OneCore { bytes }, _) => Cores::One { bytes },
+            (Share::Workers(workers), Venue::Agents { .. }) => Cores::Few { workers },
+            _ if may_spread => Cores::Spare,
+            _ => Cores::Usual,
+        };
+        let (mut summary, files) = venue.run_for_others(&id, scratch.as_ref(), cores, task)?;
+        summary.cpu_s = stopwatch.agents_cpu_s.get().copied().unwrap_or(summary.cpu_s);
         Ok(Done { name, run: ChainedRun::of(id, summary), tables: spec.tables, files, stopwatch })
     }
 }
@@ -134,8 +139,7 @@ impl<'a> Chain<'a> {
         inputs: &[&str],
         share: Share,
     ) -> anyhow::Result<Errand<'a>> {
-        let solo_bytes = if let Share::OneCore { bytes } = share { Some(bytes) } else { None };
-        let stays_here = solo_bytes.is_some() && !self.is_on_cluster();
+        let stays_here = matches!(share, Share::OneCore { .. }) && !self.is_on_cluster();
         let scenario = if stays_here {
             inputs.iter().try_for_each(|input| self.secure(input).and_then(|()| self.keep(input)))?;
             self.with_attachments(scenario, inputs)?
@@ -155,10 +159,10 @@ impl<'a> Chain<'a> {
         let (id, held) = (self.id(name).to_string(), self.held_ids(inputs)?);
         shown().run = Some([name.into(), id.clone()]);
         let (name, models, interrupt) = (name.into(), self.models, self.interrupt.clone());
-        Ok(Errand { name, id, held, scenario, model, venue, scratch, solo_bytes, models, interrupt })
+        Ok(Errand { name, id, held, scenario, model, venue, scratch, share, models, interrupt })
     }
 
-    fn take_in(
+    pub(crate) fn take_in(
         &mut self,
         Done { name, run, tables, files, stopwatch }: Done,
         is_beside_others: bool,
@@ -285,15 +289,24 @@ impl<'a> Chain<'a> {
         mut scenario: Scenario,
         inputs: &[&str],
     ) -> anyhow::Result<Scenario> {
+        // The folder's copy of such a run is large, and every other part would wait while it was read.
+        let was_found = |chain: &Self, id: &str| {
+            let is_there = |held| chain.found_on_cluster.contains(held) && !chain.lost.contains(held);
+            chain.entry_of(id).map(|entry| is_there(entry.held_id()))
+        };
         // Making one again may show that another is lost too.
         let mut known_losses = None;
         while known_losses.replace(self.lost.len()) != Some(self.lost.len()) {
-            inputs.iter().try_for_each(|input| self.secure(input))?;
+            for input in inputs {
+                if !was_found(self, input)? {
+                    self.secure(input)?;
+                }
+            }
         }
         for input in inputs {
             let entry = self.entry_of(input)?;
-            let held = entry.held_id();
-            if !self.is_with_agents(entry) {
+            let held = &*entry.held_id().to_owned();
+            if !self.is_with_agents(entry) && !was_found(self, input)? {
                 let files = self.tables_of(entry)?;
                 let is_on_cluster = self.is_on_cluster()
                     && !self.record.shared.contains(held)
@@ -307,6 +320,7 @@ impl<'a> Chain<'a> {
                     scenario.files.extend(files);
                     continue;
                 }
+                self.found_on_cluster.insert(held.into());
             }
             scenario.overrides.iter_mut().for_each(|setting| *setting = setting.replace(input, held));
         }

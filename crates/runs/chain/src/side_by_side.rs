@@ -1,13 +1,18 @@
 //! Parts of a chain that do not depend on each other, and so can go on at once.
 
+use std::collections::{BTreeMap, HashMap};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::mpsc::channel;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Duration;
 
-use tidewarp_model::Scenario;
+use tidewarp_model::{Scenario, Table};
 use tidewarp_results::Writer;
 use tidewarp_run::CORES;
 use tidewarp_run::models::AnyModel;
 use tidewarp_run::request::Engine;
 
+use crate::excerpt::excerpt;
 use crate::results_folder::run_into;
 use crate::{Chain, ChainedRun, running};
 
@@ -24,12 +29,19 @@ const RUNS_SUBMITTED: u32 = 32;
 
 /// The most runs of one core each that are submitted together. The queue starts one for each core of the cluster.
 const SOLO_RUNS_SUBMITTED: u64 = 400;
+/// Whoever directs the parts is called at least so often.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// All the room that there is for one kind of part.
+const WHOLE_ROOM: u64 = 1 << 40;
 
 /// What each of the runs that go on side by side is given.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Share {
     /// As many workers as can be had.
     Even,
+    /// The same, but on a cluster about so many, which can start while runs of one core go on there. An even share would wait
+    /// until the last of those had ended.
+    Workers(u32),
     /// One core and about so much memory, for a run that can use no more. It may work for minutes without an event. It is a
     /// worker's on a cluster, and otherwise a thread of this process.
     OneCore { bytes: u64 },
@@ -43,6 +55,51 @@ pub struct Side<'s, 'c, 'a> {
     ids: Vec<String>,
     share: Share,
 }
+
+/// The parts that are going on, and those that are about to.
+pub struct Room<P, T> {
+    /// What is taken of [`WHOLE_ROOM`] by parts of one core, and by others. Neither kind waits for the other.
+    taken: [u64; 2],
+    /// The most parts of several cores that may go on at once.
+    most_even: u64,
+    solo: SoloLimits,
+    starting: Vec<(P, Share, T)>,
+    is_open: bool,
+}
+
+struct SoloLimits {
+    most: u64,
+    /// What each takes of this process's memory, if that is not its own figure.
+    bytes_each: Option<u64>,
+}
+
+impl<P, T> Room<P, T> {
+    /// Whether such a part can start now. None can once any has failed.
+    pub fn fits(&self, share: Share) -> bool {
+        let (kind, size) = self.size_of(share);
+        self.is_open && self.taken[kind] + size <= WHOLE_ROOM
+    }
+
+    /// The record has the parts' runs in the order of their places, each of which must be a part's own.
+    pub fn start(&mut self, place: P, share: Share, task: T) {
+        let (kind, size) = self.size_of(share);
+        self.taken[kind] += size;
+        self.starting.push((place, share, task));
+    }
+
+    /// Whether no part has failed.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    fn size_of(&self, share: Share) -> (usize, u64) {
+        let Share::OneCore { bytes } = share else { return (1, WHOLE_ROOM / self.most_even.max(1)) };
+        let in_memory = *MACHINE_BYTES / 2 / self.solo.bytes_each.unwrap_or(bytes).max(1);
+        (0, WHOLE_ROOM / self.solo.most.min(in_memory).max(1))
+    }
+}
+
+static MACHINE_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(tidewarp_process::machine_bytes);
 
 fn is_small(model: &dyn AnyModel) -> bool {
     model.expected_events().is_some_and(|events| events < FEWEST_EVENTS_FOR_WORKERS)
@@ -85,13 +142,20 @@ impl<'c, 'a> Side<'_, 'c, 'a> {
         Ok(run)
     }
 
+    /// One table of a finished run, as a run of its own that can be [fetched](Chain::fetch) at no cost.
+    pub fn excerpt(&mut self, id: &str, table: &Table) -> anyhow::Result<ChainedRun> {
+        let run = excerpt(self.chain, id, table)?;
+        self.ids.push(run.id.clone());
+        Ok(run)
+    }
+
     /// For anything else. The other parts cannot begin or end a run while this is held.
     pub fn chain(&self) -> MutexGuard<'_, &'c mut Chain<'a>> {
         self.chain.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl Chain<'_> {
+impl<'a> Chain<'a> {
     /// Does the work for each item, and records their runs in the items' order. Runs in this process go on several
     /// threads, and those on a cluster are submitted together. Runs on local workers follow each other.
     pub fn side_by_side<T: Send, R: Send>(
@@ -99,45 +163,65 @@ impl Chain<'_> {
         items: &mut [T],
         work: impl Fn(&mut Side, &mut T) -> anyhow::Result<R> + Sync,
     ) -> anyhow::Result<Vec<R>> {
-        self.side_by_side_with(Share::Even, items, work)
+        let (mut waiting, mut done) = (items.iter_mut().enumerate(), BTreeMap::new());
+        self.as_they_come(work, |_, answers, room| {
+            done.extend(answers);
+            while let Some((place, item)) = room.fits(Share::Even).then(|| waiting.next()).flatten() {
+                room.start(place, Share::Even, item);
+            }
+            Ok(())
+        })?;
+        Ok(done.into_values().collect())
     }
 
-    /// The same, with this share for each run.
-    pub fn side_by_side_with<T: Send, R: Send>(
+    /// Does the work for each task that `direct` starts. That is called at first, with the answers of parts as they end, and now
+    /// and then besides. It is over when that leaves nothing going on.
+    pub fn as_they_come<P: Ord + Clone + Send, T: Send, R: Send>(
         &mut self,
-        share: Share,
-        items: &mut [T],
-        work: impl Fn(&mut Side, &mut T) -> anyhow::Result<R> + Sync,
-    ) -> anyhow::Result<Vec<R>> {
-        if items.is_empty() {
-            return Ok(Vec::new());
-        }
-        let threads = self.most_at_once(share)?.min(items.len());
-        let (queue, done) = (Mutex::new(items.iter_mut().enumerate()), Mutex::new(Vec::new()));
+        work: impl Fn(&mut Side, T) -> anyhow::Result<R> + Sync,
+        mut direct: impl FnMut(&mut Chain<'a>, Vec<(P, R)>, &mut Room<P, T>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (most_even, solo) = (self.most_even()?, self.solo_limits());
+        let mut room = Room { taken: [0; 2], most_even, solo, starting: Vec::new(), is_open: true };
         let (earlier, chain, error) = (self.record.runs.len(), Mutex::new(&mut *self), OnceLock::new());
-        let take = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
-        let serve = || {
-            for (place, item) in std::iter::from_fn(take).take_while(|_| error.get().is_none()) {
-                let mut side = Side { chain: &chain, error: &error, ids: Vec::new(), share };
-                let answer = work(&mut side, item).map_err(|failure| error.set(failure)).ok();
-                done.lock().unwrap_or_else(PoisonError::into_inner).push((place, side.ids, answer));
-            }
-        };
+        let (mut ids_by_place, (sender, receiver)) = (BTreeMap::new(), channel());
         std::thread::scope(|scope| {
-            (1..threads).for_each(|_| drop(scope.spawn(serve)));
-            serve();
+            let (mut answers, mut going) = (Vec::new(), 0);
+            loop {
+                let mut locked = chain.lock().unwrap_or_else(PoisonError::into_inner);
+                (room.solo, room.is_open) = (locked.solo_limits(), error.get().is_none());
+                direct(&mut locked, std::mem::take(&mut answers), &mut room).map_err(|it| error.set(it)).ok();
+                drop(locked);
+                for (place, share, task) in std::mem::take(&mut room.starting) {
+                    let mut side = Side { chain: &chain, error: &error, ids: Vec::new(), share };
+                    let (size, sender, work) = (room.size_of(share), sender.clone(), &work);
+                    scope.spawn(move || {
+                        let outcome = catch_unwind(AssertUnwindSafe(|| work(&mut side, task)));
+                        let answer = outcome.map(|it| it.map_err(|failure| side.error.set(failure)).ok());
+                        sender.send((place, size, side.ids, answer)).ok();
+                    });
+                    going += 1;
+                }
+                if going == 0 {
+                    return;
+                }
+                let first = receiver.recv_timeout(LOOK_INTERVAL);
+                for (place, (kind, size), ids, answer) in first.into_iter().chain(receiver.try_iter()) {
+                    let answer = answer.unwrap_or_else(|panic| resume_unwind(panic));
+                    answers.extend(answer.map(|answer| (P::clone(&place), answer)));
+                    ids_by_place.insert(place, ids);
+                    (going, room.taken[kind]) = (going - 1, room.taken[kind] - size);
+                }
+            }
         });
-        let mut done = done.into_inner().unwrap_or_else(PoisonError::into_inner);
-        done.sort_by_key(|&(place, ..)| place);
-        let ids = Vec::from_iter(done.iter().flat_map(|(_, ids, _)| ids));
-        let first = self.record.runs.iter().position(|entry| ids.contains(&&entry.run.id));
+        let ranks: HashMap<&String, usize> = ids_by_place.values().flatten().zip(0..).collect();
         if self.record.runs.len() > earlier {
+            let first = self.record.runs.iter().position(|entry| ranks.contains_key(&entry.run.id));
             let later = &mut self.record.runs[first.unwrap_or(earlier)..];
-            later.sort_by_cached_key(|entry| ids.iter().position(|id| **id == entry.run.id));
+            later.sort_by_cached_key(|entry| ranks.get(&entry.run.id).copied());
         }
         error.into_inner().map_or(Ok(()), Err)?;
-        self.request.engine.job().is_some().then(|| self.save_runs()).transpose()?;
-        Ok(done.into_iter().filter_map(|(.., answer)| answer).collect())
+        self.request.engine.job().is_some().then(|| self.save_runs()).transpose().map(drop)
     }
 
     /// For the command's own work on the folder, which is done once the function that this gives has returned. With a cluster
@@ -154,21 +238,19 @@ impl Chain<'_> {
         Box::new(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     }
 
-    fn most_at_once(&self, share: Share) -> anyhow::Result<usize> {
-        if let Share::OneCore { bytes } = share {
-            let in_memory = |each: u64| (tidewarp_process::machine_bytes() / 2 / each.max(1)).max(1);
-            let most = match &self.request.engine {
-                Engine::Cluster { .. } => SOLO_RUNS_SUBMITTED.min(in_memory(4 * self.most_bytes_sent)),
-                Engine::Local { job, .. } => {
-                    in_memory(bytes).min(job.settings.workers.map_or(*CORES as u64, u64::from))
-                }
-                _ => in_memory(bytes).min((THREADS_FOR_A_CORE * *CORES) as u64),
-            };
-            return Ok(most as usize);
-        }
+    fn solo_limits(&self) -> SoloLimits {
+        let (most, bytes_each) = match &self.request.engine {
+            Engine::Cluster { .. } => (SOLO_RUNS_SUBMITTED, Some(4 * self.most_bytes_sent)),
+            Engine::Local { job, .. } => (job.settings.workers.map_or(*CORES as u64, u64::from), None),
+            _ => ((THREADS_FOR_A_CORE * *CORES) as u64, None),
+        };
+        SoloLimits { most, bytes_each }
+    }
+
+    fn most_even(&self) -> anyhow::Result<u64> {
         Ok(match &self.request.engine {
-            Engine::Cluster { job, .. } => job.settings.runs_at_once.unwrap_or(RUNS_SUBMITTED) as usize,
-            Engine::Sequential => threads_for(&*self.models.build(self.scenario())?),
+            Engine::Cluster { job, .. } => job.settings.runs_at_once.unwrap_or(RUNS_SUBMITTED).into(),
+            Engine::Sequential => threads_for(&*self.models.build(self.scenario())?) as u64,
             _ => 1,
         })
     }

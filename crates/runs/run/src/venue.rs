@@ -36,6 +36,8 @@ pub enum Cores {
     Usual,
     /// The same, with any cores that this process has to spare.
     Spare,
+    /// On a cluster about so many workers, which do not wait for an allotment of its machines. Elsewhere as `Usual`.
+    Few { workers: u32 },
     /// One wherever it runs, with about so much memory. The model may keep it for minutes in one call.
     One { bytes: u64 },
 }

@@ -1,39 +1,50 @@
 //! The base or a project, under one seed.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use tidewarp::{Share, note};
+use tidewarp::note;
 use tidewarp_assign::{Changes, CutOff, Equilibrium, Examination, FinishedRun, Iteration, Runner, Stride};
 
 use crate::project::Project;
 use crate::regions::Strains;
-use crate::runner::{ChainRunner, SideRunner};
+use crate::runner::SideRunner;
 use crate::sampled_queues::Queues;
 use crate::sampled_signals::hidden_hours;
 use crate::study::{describe, percent};
 use crate::terms::Terms;
 use crate::time_left::Countdown;
 
-/// All cases are brought to so many iterations, and then to each multiple of the next, so that there are figures all along.
-pub const FIRST_STEP: usize = 2;
-pub const STEP: usize = 5;
+/// A branch is brought to so many iterations, and then to each multiple of the next, so that there are figures all along.
+const FIRST_STEP: usize = 2;
+const STEP: usize = 5;
 /// A stretch reads the whole network, so a small region takes several steps in one. This many links are a few minutes' work to lose.
 const LINKS_IN_A_STRETCH: u64 = 250_000_000;
 
-pub struct Branch {
+#[derive(Clone)]
+pub struct Branch<'a> {
+    /// For its runs.
+    name: String,
+    project: Option<&'a Project>,
     /// What the terminal calls it.
     label: String,
     is_first: bool,
     pub equilibrium: Equilibrium,
     /// By the iterations that it had then.
     pub findings: BTreeMap<usize, Findings>,
-    /// That of its last loading, until the findings are made.
-    examination: Option<Examination>,
+    pace: Pace,
+}
+
+/// How a branch is iterated.
+#[derive(Clone)]
+enum Pace {
+    ByStretches,
+    /// It has its start until its first runs have put that on its own roads.
+    ByRuns(Option<Box<Equilibrium>>),
 }
 
 /// What further runs have shown of a branch's last loading, in real vehicle-hours.
+#[derive(Clone)]
 pub struct Findings {
     /// How many more it took when it was tipped one way than the other.
     pub tipping: f64,
@@ -44,38 +55,39 @@ pub struct Findings {
     pub strains: Strains,
 }
 
-impl Branch {
-    /// `name` is for its runs, and `seed` counts from 0. A project that strands trips gives the error [`CutOff`].
-    pub fn start(
-        runner: &mut SideRunner,
-        start: &Equilibrium,
-        (name, project): (&str, Option<&Project>),
-        seed: usize,
-    ) -> Result<Self> {
-        let nothing = Changes::new();
-        let (title, changes) = project.map_or((name, &nothing), |it| (&it.name, &it.changes));
-        let connects = project.is_some_and(|it| it.connected_trips > 0);
-        let connected = connects.then(|| start.connect(runner, name, changes)).transpose()?;
-        let naming = |error: anyhow::Error| {
-            if error.is::<CutOff>() { error.context(format!("`{title}`")) } else { error }
+impl<'a> Branch<'a> {
+    /// `name` is for its runs, and `seed` counts from 0.
+    pub fn new(start: &Equilibrium, (name, project): (String, Option<&'a Project>), seed: usize) -> Result<Self> {
+        let equilibrium = start.branch_within(&name, project.map_or(&Changes::new(), |it| &it.changes))?;
+        let label = format!("{}, seed {}", project.map_or(&name, |it| &it.name), seed + 1);
+        let pace = match start.cordon() {
+            Some(_) => Pace::ByStretches,
+            None => Pace::ByRuns(Some(start.clone().into())),
         };
-        let equilibrium = match start.cordon() {
-            Some(_) => start.branch_within(runner, name, changes),
-            None => connected.as_ref().unwrap_or(start).branch(runner, name, changes),
-        };
-        let equilibrium = equilibrium.map_err(naming)?;
-        runner.discard(connected.iter().map(Equilibrium::plans))?;
-        let label = format!("{title}, seed {}", seed + 1);
-        Ok(Self { label, is_first: seed == 0, equilibrium, findings: BTreeMap::new(), examination: None })
+        Ok(Self { name, project, label, is_first: seed == 0, equilibrium, findings: BTreeMap::new(), pace })
+    }
+
+    /// Roughly the memory that each of its strides takes, if it is one run on one core.
+    pub fn stretch_bytes(&self) -> Option<u64> {
+        matches!(self.pace, Pace::ByStretches).then(|| self.equilibrium.stretch_bytes())
+    }
+
+    /// The name of the first run that drives any of a stride from here.
+    pub fn first_run(&self, stride: Stride) -> String {
+        match self.pace {
+            Pace::ByStretches => self.equilibrium.stretch_name(stride),
+            Pace::ByRuns(_) => self.equilibrium.next_names()[0].clone(),
+        }
     }
 
     pub fn iterations(&self) -> &[Iteration] {
         self.equilibrium.own_iterations()
     }
 
-    /// How far it goes when all are to reach `limit`, and it is to have `goal` iterations in the end.
-    pub fn stride(&self, terms: &Terms, limit: usize, goal: usize) -> Stride {
-        let (done, mut end) = (self.iterations().len(), limit.min(goal));
+    /// How far it goes next, if it is to have `goal` iterations in the end.
+    pub fn stride(&self, terms: &Terms, goal: usize) -> Stride {
+        let done = self.iterations().len();
+        let mut end = if done < FIRST_STEP { FIRST_STEP } else { (done + 1).next_multiple_of(STEP) }.min(goal);
         if let Some(links) =
             self.equilibrium.cordon().and_then(|run| run.total("links").ok()).filter(|_| done > 0)
         {
@@ -90,14 +102,29 @@ impl Branch {
         Stride { iterations: end - done, left, examines: terms.is_stage(end) }
     }
 
-    /// In a region all of it is one run.
+    /// A project that strands trips gives the error [`CutOff`].
     pub fn go_on(
         &mut self,
         runner: &mut SideRunner,
         stride: Stride,
         expansion: f64,
         countdown: &Countdown,
-    ) -> Result<()> {
+    ) -> Result<Option<Examination>> {
+        let title = self.project.map_or(&self.name, |it| &it.name);
+        let naming = |error: anyhow::Error| {
+            if error.is::<CutOff>() { error.context(format!("`{title}`")) } else { error }
+        };
+        if let Pace::ByRuns(start) = &mut self.pace
+            && let Some(start) = start.take()
+        {
+            let nothing = Changes::new();
+            let changes = self.project.map_or(&nothing, |it| &it.changes);
+            let connects = self.project.is_some_and(|it| it.connected_trips > 0);
+            let connected = connects.then(|| start.connect(runner, &self.name, changes)).transpose()?;
+            self.equilibrium =
+                connected.as_ref().unwrap_or(&start).branch(runner, &self.name, changes).map_err(naming)?;
+            runner.discard(connected.iter().map(Equilibrium::plans))?;
+        }
         let (label, search) = (&self.label, &mut self.equilibrium);
         let tell = |number: usize, iteration: &Iteration, is_own| {
             countdown.count(is_own, percent(iteration.gap));
@@ -106,11 +133,11 @@ impl Branch {
             }
         };
         let done = search.own_iterations().len();
-        if let Some(before) = search.stretch().cloned() {
-            let is_own = !runner.has_finished(&search.stretch_name(stride));
-            self.examination = search.stride(runner, stride)?;
+        if let Pace::ByStretches = self.pace {
+            let (before, is_own) = (search.stretch().cloned(), !runner.has_finished(&search.stretch_name(stride)));
+            let examination = search.stride(runner, stride).map_err(naming)?;
             (1..).zip(search.own_iterations()).skip(done).for_each(|(number, it)| tell(number, it, is_own));
-            return runner.discard([&before]);
+            return runner.discard(&before).map(|()| examination);
         }
         for (number, later) in (done + 1..).zip((0..stride.iterations).rev()) {
             let is_own = !runner.has_finished(&search.next_names()[0]);
@@ -119,22 +146,19 @@ impl Branch {
                 runner.discard_iteration(previous, last)?;
             }
         }
-        if stride.examines {
-            let mut spent = Vec::new();
-            self.examination = Some(search.examine(runner, |run| spent.push(run))?);
-            runner.discard(&spent)?;
-        }
-        Ok(())
+        let mut spent = Vec::new();
+        let examination = stride.examines.then(|| search.examine(runner, |run| spent.push(run))).transpose()?;
+        runner.discard(&spent).map(|()| examination)
     }
 
-    /// Makes its [`Findings`], if its last stride ended with an examination.
+    /// Makes its [`Findings`], from the examination with which its last stride ended.
     pub fn note_findings(
         &mut self,
-        runner: &mut ChainRunner,
+        runner: &mut SideRunner,
+        Examination { tipped_ms, strains }: Examination,
         expansion: f64,
         is_by_chance: bool,
     ) -> Result<()> {
-        let Some(Examination { tipped_ms, strains }) = self.examination.take() else { return Ok(()) };
         let [shorter, longer] = tipped_ms.unwrap_or_default().map(|ms| ms as f64 / 3.6e6);
         let hides = expansion > 1.0 && self.is_first;
         let hidden = if hides { expansion * hidden_hours(runner, &self.equilibrium)? } else { 0.0 };
@@ -144,25 +168,6 @@ impl Branch {
         self.findings.insert(self.iterations().len(), Findings { tipping, hidden, queues, strains });
         Ok(())
     }
-}
-
-/// Does some work for each of several searches, which comes with its number of iterations. Those in regions get a core each, and the largest begin first, so that
-/// the last to end are short. The answers are in the items' order.
-pub fn for_each_search<T: Send, R: Send>(
-    runner: &mut ChainRunner,
-    items: Vec<T>,
-    search_of: impl Fn(&T) -> (&Equilibrium, usize),
-    work: impl Fn(&mut SideRunner, &mut T) -> Result<R> + Sync,
-) -> Result<Vec<R>> {
-    let (mut within, mut whole): (Vec<_>, Vec<_>) =
-        items.into_iter().enumerate().partition(|(_, item)| search_of(item).0.cordon().is_some());
-    within.sort_by_key(|(_, item)| Reverse(search_of(item).0.trips() * search_of(item).1 as u64));
-    let bytes = within.iter().map(|(_, item)| search_of(item).0.stretch_bytes()).max().unwrap_or(0);
-    let work = |runner: &mut SideRunner, (place, item): &mut (usize, T)| Ok((*place, work(runner, item)?));
-    let mut answers = runner.side_by_side_with(Share::OneCore { bytes }, &mut within, work)?;
-    answers.extend(runner.side_by_side(&mut whole, work)?);
-    answers.sort_by_key(|&(place, _)| place);
-    Ok(answers.into_iter().map(|(_, answer)| answer).collect())
 }
 
 /// The runs of a search's last iteration, but perhaps not the routes that were driven and their times.

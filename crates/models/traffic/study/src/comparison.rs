@@ -7,7 +7,7 @@ use tidewarp::{Chain, Folder, Time, note};
 use crate::cases::{BASE, Cases};
 use crate::changed_links::{ChangedLink, listing};
 use crate::project::Project;
-use crate::runner::{ChainRunner, check_own};
+use crate::runner::{ChainRunner, Overseer, check_own};
 use crate::study::State;
 use crate::terms::Terms;
 use crate::verdict::{PROJECT, Seed, Verdict};
@@ -85,28 +85,19 @@ impl Comparison {
         }
         note(format_args!("The project changes {}", listing(&self.project.changed_links)));
         let mut runner = ChainRunner::new(chain, self.terms.keeps_iterations);
-        let mut cases = match Cases::start(&mut runner, &self.terms, &[(PROJECT.into(), &self.project)]) {
-            Ok(cases) => cases,
-            Err(error) => return runner.fail_at_start(error),
+        let mut cases = Cases::new(&mut runner, &self.terms, &[(PROJECT.into(), &self.project)])?;
+        let save = |overseer: &mut Overseer, cases: &Cases, state| {
+            Verdict::of(cases, 0).map_or(Ok(()), |it| self.save(overseer, it.cut_short(), state).map(drop))
         };
-        let record = self.judge(&mut runner, &mut cases)?;
+        if let Err(error) = cases.judge(&mut runner, &|_, _| false, save) {
+            return runner.fail_at_start(error);
+        }
+        let record = self.conclude(&mut runner, &cases)?;
         finish(runner.chain, &record)
     }
 
-    fn iterate(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<Verdict> {
-        loop {
-            cases.advance(runner, |runner, cases, state| {
-                Verdict::of(cases, 0).map_or(Ok(()), |it| self.save(runner, it.cut_short(), state).map(drop))
-            })?;
-            let verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
-            if !cases.double(runner, 0, &verdict)? {
-                return Ok(verdict);
-            }
-        }
-    }
-
-    fn judge(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<ComparisonRecord> {
-        let mut verdict = self.iterate(runner, cases)?;
+    fn conclude(&self, runner: &mut ChainRunner, cases: &Cases) -> Result<ComparisonRecord> {
+        let mut verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
         match self.has_no_maps {
             true => cases.discard(runner, &[])?,
             false => last_loadings::drive(runner, cases, &mut verdict, self)?,
@@ -125,10 +116,10 @@ impl Comparison {
         if self.sums_speeds {
             outputs::write_speed_sums(runner.chain.folder(), &verdict.seeds)?;
         }
-        self.save(runner, verdict, State::Finished)
+        runner.oversee(|overseer| self.save(overseer, verdict, State::Finished))
     }
 
-    fn save(&self, runner: &mut ChainRunner, verdict: Verdict, state: State) -> Result<ComparisonRecord> {
+    fn save(&self, runner: &mut Overseer, verdict: Verdict, state: State) -> Result<ComparisonRecord> {
         let warnings = self.project.warnings(runner.chain.scenario()).into_iter().chain(verdict.warnings());
         let warnings = self.capacities.map(crate::capacities::warning).into_iter().chain(warnings);
         let record = ComparisonRecord {

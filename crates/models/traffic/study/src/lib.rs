@@ -4,8 +4,10 @@
 //! Each is a [`Chain`] of runs. None keeps a state of its own to resume from: it is gone through again from
 //! its start, and the chain answers at once for the runs that have finished.
 
+mod agenda;
 mod appraisal;
 mod branch;
+mod by_seed;
 mod calibration;
 mod capacities;
 mod cases;
@@ -29,6 +31,7 @@ mod project;
 mod ranking;
 mod recount;
 mod regions;
+mod rounds;
 mod runner;
 mod sample_doubt;
 mod sampled_queues;

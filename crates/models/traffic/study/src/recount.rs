@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result};
 use tidewarp::{EarlierRun, Scenario, Time};
-use tidewarp_assign::{Equilibrium, FinishedRun};
+use tidewarp_assign::{Equilibrium, FinishedRun, Reader};
 use tidewarp_traffic::link_stats_table;
 
-use crate::runner::ChainRunner;
+use crate::runner::SideRunner;
 
 pub struct Count<'a> {
     search: &'a Equilibrium,
@@ -34,7 +34,7 @@ impl<'a> Count<'a> {
     /// `purpose` ends the run's name.
     pub fn read(
         &self,
-        runner: &mut ChainRunner,
+        runner: &mut SideRunner,
         purpose: &str,
         bin_ms: Time,
         mut visit: impl FnMut(Bin),
@@ -43,11 +43,10 @@ impl<'a> Count<'a> {
         loading.overrides.extend(crate::calibration::counting_keys(bin_ms));
         let name = format!("{}-{purpose}", self.search.next_names()[0]);
         let counted = self.search.run(runner, &name, loading, &[self.plans])?;
-        runner.chain.fetch(&counted.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
+        runner.table_of(&counted, &link_stats_table())?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
             let &[end, _, link, volume, mean_travel_ms, ..] = row else { unreachable!() };
             visit(Bin { link: link as u32, end, volume: volume as f64, mean_travel_ms });
         });
-        runner.chain.keep_only_here(&counted.id)?;
-        Ok(())
+        runner.discard([&counted])
     }
 }

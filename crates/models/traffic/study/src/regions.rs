@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use tidewarp_assign::Equilibrium;
+use tidewarp_assign::{Equilibrium, FinishedRun};
 
 use crate::branch::{Branch, last_runs};
+use crate::by_seed::BySeed;
 use crate::interval::{CONFIDENCE, Confidence};
 use crate::project::Project;
-use crate::runner::{ChainRunner, SideRunner};
+use crate::runner::{Overseer, SideRunner};
 
 /// A region with more than this share of the links that are driven costs more than the whole network, once it is checked.
 const MOST_SHARE: f64 = 0.75;
@@ -17,51 +18,75 @@ const SLIGHT_SHARE: f64 = 0.02;
 
 /// A region, or the whole network, with a project's branches there by seed.
 #[derive(Default)]
-pub struct Area {
+pub struct Area<'a> {
     /// `None` for the whole network, where all projects share one base.
-    pub region: Option<Region>,
-    pub project: Vec<Branch>,
+    pub region: Option<Region<'a>>,
+    pub project: Vec<Branch<'a>>,
 }
 
-pub struct Region {
-    /// Begins the names of its runs.
-    name: String,
+pub struct Region<'a> {
+    pub extent: Extent,
+    /// Its trips under each seed, before any iteration.
+    pub starts: BySeed<Equilibrium>,
+    pub base: Vec<Branch<'a>>,
+}
+
+/// How a region is to be drawn.
+#[derive(Clone)]
+pub struct Extent {
+    /// What its project's runs call that.
+    project: String,
     pub reach_ms: u32,
     /// The ends of the links that the project strained in smaller regions.
     strained: BTreeSet<u32>,
-    /// Its trips under each seed, before any iteration.
-    pub starts: Vec<Equilibrium>,
-    pub base: Vec<Branch>,
 }
 
-impl Region {
+impl Extent {
     /// A project's first, which only checks the one of this reach.
     pub fn first(name: &str, reach_minutes: u32) -> Self {
-        Self::new(format!("{name}-region"), reach_minutes * 30_000, BTreeSet::new())
+        Self { project: name.into(), reach_ms: reach_minutes * 30_000, strained: BTreeSet::new() }
     }
 
     /// One of twice the reach, which also takes in the links that matter among these.
     pub fn next(&self, beyond: &Beyond, effect_hours: f64) -> Self {
         let strained = self.strained.iter().copied().chain(beyond.worst(SLIGHT_SHARE * effect_hours.abs()));
-        Self::new(self.name.clone(), self.reach_ms.saturating_mul(2).min(u32::MAX / 2), strained.collect())
+        let reach_ms = self.reach_ms.saturating_mul(2).min(u32::MAX / 2);
+        Self { project: self.project.clone(), reach_ms, strained: strained.collect() }
     }
 
-    fn new(name: String, reach_ms: u32, strained: BTreeSet<u32>) -> Self {
-        Self { name, reach_ms, strained, starts: Vec::new(), base: Vec::new() }
+    /// For its runs. `area` is its place among the project's.
+    pub fn name(&self, area: usize) -> String {
+        format!("{}-region-{}", self.project, area + 1)
     }
 
-    /// Takes its trips out of all those of one seed. `area` is its place among the project's.
+    /// Takes its trips out of all those of one seed.
     pub fn draw(
         &self,
         runner: &mut SideRunner,
         area: usize,
         project: &Project,
-        (wholes, seed): (&[Equilibrium], usize),
+        whole: &Equilibrium,
     ) -> Result<Equilibrium> {
-        let (name, whole) = (format!("{}-{}", self.name, area + 1), &wholes[seed]);
-        match self.starts.first().and_then(|first| whole.within_that_of(&name, [&wholes[0], first])) {
-            Some(same) => Ok(same),
-            None => whole.within(runner, &name, &project.changes, self.reach_ms, &self.strained),
+        whole.within(runner, &self.name(area), &project.changes, self.reach_ms, &self.strained)
+    }
+}
+
+impl Region<'_> {
+    /// Given its trips under the first seed.
+    pub fn of(extent: Extent, first: Equilibrium) -> Self {
+        let mut starts = BySeed::none();
+        starts.put(0, first);
+        Self { extent, starts, base: Vec::new() }
+    }
+
+    /// Gives a start to each of these seeds that has the first one's plans.
+    pub fn share_its_cordon(&mut self, area: usize, wholes: &[Equilibrium]) {
+        for (seed, whole) in wholes.iter().enumerate() {
+            if !self.starts.has(seed)
+                && let Some(same) = whole.within_that_of(&self.extent.name(area), [&wholes[0], &self.starts[0]])
+            {
+                self.starts.put(seed, same);
+            }
         }
     }
 
@@ -73,27 +98,25 @@ impl Region {
     pub fn is_most_of(&self, all_links: f64) -> bool {
         self.links() as f64 > MOST_SHARE * all_links
     }
-
-    /// Lets go of what its runs have read.
-    pub fn discard_starts(&self, runner: &mut ChainRunner) -> Result<()> {
-        runner.discard(self.starts.iter().filter_map(Equilibrium::cordon))
-    }
 }
 
-impl Area {
-    pub fn branches(&self) -> impl Iterator<Item = &Branch> {
+impl<'a> Area<'a> {
+    pub fn branches(&self) -> impl Iterator<Item = &Branch<'a>> {
         self.region.iter().flat_map(|region| &region.base).chain(&self.project)
     }
 
+    pub fn cordons(&self) -> impl Iterator<Item = &FinishedRun> {
+        self.region.iter().flat_map(|region| &*region.starts).filter_map(Equilibrium::cordon)
+    }
+
     /// Lets go of its runs.
-    pub fn discard(&self, runner: &mut ChainRunner) -> Result<()> {
-        runner.discard(self.branches().flat_map(|branch| last_runs(&branch.equilibrium, false)))?;
-        self.region.iter().try_for_each(|region| region.discard_starts(runner))
+    pub fn discard(&self, overseer: &mut Overseer) -> Result<()> {
+        overseer.discard(self.branches().flat_map(|it| last_runs(&it.equilibrium, false)).chain(self.cordons()))
     }
 }
 
 /// For links beyond a region, each with the intersection at its end: how many more hours its queue takes than in the study.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Strains(BTreeMap<[u32; 2], f64>);
 
 impl Strains {

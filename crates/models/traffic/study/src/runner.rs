@@ -1,9 +1,12 @@
 //! A chain of runs, as a search for equilibrium uses it.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
-use tidewarp::{Chain, ChainedRun, EarlierRun, Exit, Folder, Scenario, Share, Side, Summary};
+use tidewarp::{Chain, ChainedRun, EarlierRun, Exit, Folder, Room, Scenario, Side, Summary};
 use tidewarp_assign::{CutOff, Equilibrium, FinishedRun, Iteration, Reader, Runner};
 use tidewarp_import::earlier_rules;
+use tidewarp_model::Table;
 use tidewarp_model::hash::mix;
 use tidewarp_results::hex;
 
@@ -22,6 +25,27 @@ pub struct SideRunner<'r, 's, 'c, 'a> {
     pub side: &'r mut Side<'s, 'c, 'a>,
     keeps_iterations: bool,
     digests: Vec<String>,
+    /// That of the runs that it has asked for, whichever command made them.
+    pub cpu_s: f64,
+}
+
+/// The chain as it stands, for whoever directs its parts, or writes its outputs.
+pub struct Overseer<'o, 'a> {
+    pub chain: &'o mut Chain<'a>,
+    keeps_iterations: bool,
+    digest: &'o dyn Fn() -> u64,
+}
+
+impl Overseer<'_, '_> {
+    /// Of the runs of the parts that have ended.
+    pub fn digest(&self) -> String {
+        hex((self.digest)())
+    }
+
+    /// As [`ChainRunner::discard`].
+    pub fn discard<'r>(&mut self, runs: impl IntoIterator<Item = &'r FinishedRun>) -> Result<()> {
+        runs.into_iter().filter(|_| !self.keeps_iterations).try_for_each(|run| self.chain.discard(&run.id))
+    }
 }
 
 impl<'a> ChainRunner<'a> {
@@ -63,7 +87,7 @@ impl<'a> ChainRunner<'a> {
 
     /// Lets go of runs that no later one reads.
     pub fn discard<'r>(&mut self, runs: impl IntoIterator<Item = &'r FinishedRun>) -> Result<()> {
-        runs.into_iter().filter(|_| !self.keeps_iterations).try_for_each(|run| self.chain.discard(&run.id))
+        self.oversee(|overseer| overseer.discard(runs))
     }
 
     /// Lets go of what an iteration no longer needs once the next one is done.
@@ -77,23 +101,42 @@ impl<'a> ChainRunner<'a> {
         items: &mut [T],
         work: impl Fn(&mut SideRunner, &mut T) -> Result<R> + Sync,
     ) -> Result<Vec<R>> {
-        self.side_by_side_with(Share::Even, items, work)
-    }
-
-    /// As [`Chain::side_by_side_with`].
-    pub fn side_by_side_with<T: Send, R: Send>(
-        &mut self,
-        share: Share,
-        items: &mut [T],
-        work: impl Fn(&mut SideRunner, &mut T) -> Result<R> + Sync,
-    ) -> Result<Vec<R>> {
         let keeps_iterations = self.keeps_iterations;
-        let done = self.chain.side_by_side_with(share, items, |side, item| {
-            let mut runner = SideRunner { side, keeps_iterations, digests: Vec::new() };
-            work(&mut runner, item).map(|answer| (runner.digests, answer))
+        let done = self.chain.side_by_side(items, |side, item| {
+            SideRunner::with_digests(side, keeps_iterations, |runner| work(runner, item))
         })?;
         done.iter().flat_map(|(digests, _)| digests).for_each(|digest| self.absorb(digest));
         Ok(done.into_iter().map(|(_, answer)| answer).collect())
+    }
+
+    /// As [`Chain::as_they_come`]. The digest takes the runs in the order of their places, whenever they end.
+    pub fn as_they_come<P: Ord + Clone + Send, T: Send, R: Send>(
+        &mut self,
+        work: impl Fn(&mut SideRunner, T) -> Result<R> + Sync,
+        mut direct: impl FnMut(&mut Overseer<'_, 'a>, Vec<(P, R)>, &mut Room<P, T>) -> Result<()>,
+    ) -> Result<()> {
+        let (keeps_iterations, before, mut by_place) = (self.keeps_iterations, self.digest, BTreeMap::new());
+        let digest = |by_place: &BTreeMap<P, Vec<String>>| {
+            by_place.values().flatten().fold(before, |so_far, digest| then(so_far, digest))
+        };
+        let outcome = self.chain.as_they_come(
+            |side, task| SideRunner::with_digests(side, keeps_iterations, |runner| work(runner, task)),
+            |chain, done, room| {
+                let mut answers = Vec::new();
+                for (place, (digests, answer)) in done {
+                    by_place.insert(P::clone(&place), digests);
+                    answers.push((place, answer));
+                }
+                direct(&mut Overseer { chain, keeps_iterations, digest: &|| digest(&by_place) }, answers, room)
+            },
+        );
+        self.digest = digest(&by_place);
+        outcome
+    }
+
+    pub fn oversee<R>(&mut self, work: impl FnOnce(&mut Overseer<'_, 'a>) -> R) -> R {
+        let (keeps_iterations, digest) = (self.keeps_iterations, self.digest);
+        work(&mut Overseer { chain: &mut self.chain, keeps_iterations, digest: &|| digest })
     }
 
     /// Leaves the folder free for another try, if the error shows that the input was bad.
@@ -110,6 +153,16 @@ impl<'a> ChainRunner<'a> {
 }
 
 impl SideRunner<'_, '_, '_, '_> {
+    /// Gives the digests of the runs that some work asks for, with its answer.
+    fn with_digests<R>(
+        side: &mut Side,
+        keeps_iterations: bool,
+        work: impl FnOnce(&mut SideRunner) -> Result<R>,
+    ) -> Result<(Vec<String>, R)> {
+        let mut runner = SideRunner { side, keeps_iterations, digests: Vec::new(), cpu_s: 0.0 };
+        work(&mut runner).map(|answer| (runner.digests, answer))
+    }
+
     /// As [`ChainRunner::run_into`].
     pub fn run_into(&mut self, name: &str, loading: Scenario, plans: &FinishedRun) -> Result<()> {
         self.digests.push(self.side.run_into(name, loading, &[&plans.id])?.digest);
@@ -189,14 +242,16 @@ impl Runner for SideRunner<'_, '_, '_, '_> {
             self.side.chain().keep(&run.id)?;
         }
         self.digests.push(run.digest.clone());
+        self.cpu_s += run.cpu_s;
         Ok(finished(run))
     }
 }
 
 impl Reader for SideRunner<'_, '_, '_, '_> {
-    fn take_tables(&mut self, run: &FinishedRun) -> Result<EarlierRun> {
-        let mut chain = self.side.chain();
-        chain.fetch(&run.id).and_then(|tables| chain.keep_only_here(&run.id).map(|()| tables))
+    fn table_of(&mut self, run: &FinishedRun, table: &Table) -> Result<EarlierRun> {
+        let excerpt = self.side.excerpt(&run.id, table)?;
+        self.digests.push(excerpt.digest);
+        self.side.chain().fetch(&excerpt.id)
     }
 }
 

@@ -12,7 +12,7 @@ use tidewarp_import::Imported;
 use tidewarp_traffic::Link;
 
 use crate::recount::{Bin, Count};
-use crate::runner::ChainRunner;
+use crate::runner::SideRunner;
 
 const BIN_MS: Time = 300_000;
 /// Vehicles that come at random wait about so long for a link that is nine tenths full.
@@ -22,12 +22,12 @@ const PLAN_MS: Time = 60_000;
 const DEVIATIONS: f64 = 2.0;
 
 /// For each link with a queue, the root of the summed squares of the hours that each of its vehicles adds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Queues(BTreeMap<u32, f64>);
 
 impl Queues {
     /// Those of a search's last loading.
-    pub fn of(runner: &mut ChainRunner, search: &Equilibrium) -> Result<Self> {
+    pub fn of(runner: &mut SideRunner, search: &Equilibrium) -> Result<Self> {
         let count = Count::of(search)?;
         let model = Loading::<Imported>::from_scenario(&count.loading)?;
         let roads = &model.network.roads;

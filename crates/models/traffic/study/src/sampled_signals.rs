@@ -13,7 +13,7 @@ use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{ClassId, GroupInForce, Rulebook};
 
 use crate::recount::{Bin, Count};
-use crate::runner::ChainRunner;
+use crate::runner::SideRunner;
 
 const BIN_MS: Time = 900_000;
 
@@ -26,7 +26,7 @@ struct StopLine {
 }
 
 /// The hours that the vehicles of a sample's last loading would have waited besides, in real queues.
-pub fn hidden_hours(runner: &mut ChainRunner, equilibrium: &Equilibrium) -> Result<f64> {
+pub fn hidden_hours(runner: &mut SideRunner, equilibrium: &Equilibrium) -> Result<f64> {
     let count = Count::of(equilibrium)?;
     let model = Loading::<Imported>::from_scenario(&count.loading)?;
     let (roads, rulebook) = (&model.network.roads, model.network.roads.rulebook().map(|it| &**it));

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::margins::Lever;
 use crate::study::{StudyRecord, expanded};
 
 /// What a project has at first, unless the user fixes their number. Ten iterations can show half of a closure's cost.
@@ -55,6 +56,16 @@ pub struct Effort {
     pub area: usize,
     pub seeds: usize,
     pub iterations: usize,
+}
+
+impl Effort {
+    pub(crate) fn doubled(self, lever: Lever) -> Self {
+        match lever {
+            Lever::Reach => Self { area: self.area + 1, ..self },
+            Lever::Seeds => Self { seeds: 2 * self.seeds, ..self },
+            Lever::Iterations => Self { iterations: 2 * self.iterations, ..self },
+        }
+    }
 }
 
 impl Terms {

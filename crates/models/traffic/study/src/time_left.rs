@@ -50,27 +50,31 @@ impl Pace {
     }
 }
 
-/// Counts a known number of steps that take about as long as each other, and shows how far they have come.
+/// Counts steps that take about as long as each other, and shows how far they have come.
 pub struct Countdown {
     noun: &'static str,
-    all: usize,
-    /// Those that are done, and how many of them this command has carried out.
-    done: Mutex<[usize; 2]>,
+    /// All that are known of, those that are done, and how many of them this command has carried out.
+    counts: Mutex<[usize; 3]>,
     began: Instant,
 }
 
 impl Countdown {
-    pub fn new(noun: &'static str, done: usize, all: usize) -> Self {
-        Outlook { stage: format!("{done} of {all} {noun}"), ..Outlook::default() }.show();
-        Self { noun, all, done: Mutex::new([done, 0]), began: Instant::now() }
+    pub fn new(noun: &'static str) -> Self {
+        Self { noun, counts: Mutex::default(), began: Instant::now() }
+    }
+
+    pub fn set_all(&self, steps: usize) {
+        let [all, done, _] = &mut *self.counts.lock().expect("nothing panics while holding the lock");
+        if std::mem::replace(all, steps) != steps && *done == 0 {
+            Outlook { stage: format!("0 of {all} {}", self.noun), ..Outlook::default() }.show();
+        }
     }
 
     pub fn count(&self, is_own: bool, gap: String) {
-        let [done, own] = &mut *self.done.lock().expect("nothing panics while holding the lock");
+        let [all, done, own] = &mut *self.counts.lock().expect("nothing panics while holding the lock");
         (*done, *own) = (*done + 1, *own + usize::from(is_own));
-        let left = (self.began.elapsed() * self.all.saturating_sub(*done) as u32).checked_div(*own as u32);
-        let (stage, end) =
-            (format!("{done} of {} {}", self.all, self.noun), left.map(|left| Instant::now() + left));
+        let left = (self.began.elapsed() * all.saturating_sub(*done) as u32).checked_div(*own as u32);
+        let (stage, end) = (format!("{done} of {all} {}", self.noun), left.map(|left| Instant::now() + left));
         Outlook { stage, figures: vec![("gap", gap)], end }.show();
     }
 }

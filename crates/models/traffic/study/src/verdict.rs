@@ -220,7 +220,7 @@ impl Verdict {
         let region = region.map(|region| {
             let own_hours = mean(seeds.iter().map(|seed| seed.base.vehicle_hours_by_iteration[0]));
             Region {
-                minutes: region.reach_ms.div_ceil(60_000),
+                minutes: region.extent.reach_ms.div_ceil(60_000),
                 trips: expanded(region.starts[0].trips(), expansion),
                 other_vehicle_hours: (study.vehicle_hours - own_hours).max(0.0),
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings};
 use tidewarp_client::{Agents, Error, Run, Watch, collect};
@@ -26,6 +27,17 @@ const ERRAND_LIMIT: Duration = Duration::from_secs(2);
 const UNANSWERED: &str = "interrupted before the cluster had answered, so its work may still be going on";
 
 const RELEASES_AT_ONCE: usize = 8;
+/// With no more, a worker of the traffic model keeps within the usual budget of memory.
+const LPS_FOR_A_WORKER: u32 = 100_000;
+
+/// For a run that goes on beside those of one core. The queue counts it as one of them. What the user has asked for stands.
+fn with_few(settings: Settings, workers: u32) -> Settings {
+    let runs_at_once = settings.runs_at_once.or(Some(Settings::ONE_FOR_EACH_CORE));
+    match settings.workers.or(settings.machines) {
+        Some(_) => Settings { runs_at_once, ..settings },
+        None => Settings { workers: Some(workers), machines: Some(workers.div_ceil(2)), runs_at_once, ..settings },
+    }
+}
 
 /// What the agents have under an id.
 pub enum Found {
@@ -155,8 +167,12 @@ impl Cluster {
         let run = Run { agents: self.agents.clone(), id };
         let Self { engine, advice, folder: home, .. } = self;
         let mut job = self.job.clone();
-        if let Cores::One { bytes } = order.cores {
-            job.settings = job.settings.for_one_core(bytes);
+        match order.cores {
+            Cores::One { bytes } => job.settings = job.settings.for_one_core(bytes),
+            Cores::Few { workers } if self.local.is_none() => {
+                job.settings = with_few(job.settings, workers.max(order.spec.lps / LPS_FOR_A_WORKER));
+            }
+            _ => {}
         }
         let settings = &job.settings;
         let follower = RunFollower {
@@ -178,6 +194,27 @@ impl Cluster {
         self.work_on(id, async {
             tokio::select! {
                 copied = async { collect(&Watch::start(&run).await?, folder).await } => copied.map_err(Exit::Stopped.mark()),
+                () = interrupt.raised() => Err(Exit::Stopped.because(interrupt::REASON)),
+            }
+        })
+    }
+
+    /// Those of one table of a finished run, as Parquet.
+    pub fn parts_of(&self, id: RunId, table: usize, interrupt: &Interrupt) -> anyhow::Result<Vec<Bytes>> {
+        let run = Run { agents: self.agents.clone(), id };
+        let fetch = async {
+            let watch = Watch::start(&run).await?;
+            watch.end().await?;
+            let (mut parts, mut row) = (Vec::new(), 0);
+            for part in watch.manifest().parts.get(table).into_iter().flatten().filter(|it| it.digest.rows > 0) {
+                parts.push(watch.fetch(table, row).await?.bytes);
+                row += part.digest.rows;
+            }
+            Ok::<_, Error>(parts)
+        };
+        self.work_on(id, async {
+            tokio::select! {
+                parts = fetch => parts.map_err(Exit::Stopped.mark()),
                 () = interrupt.raised() => Err(Exit::Stopped.because(interrupt::REASON)),
             }
         })

@@ -8,7 +8,7 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use tidewarp_results::{State, Summary, named_totals};
 use tidewarp_rows::{RowDigest, attachment_key, encode_part};
 
-use self::spare_cores::{Core, share_out};
+use self::spare_cores::{Core, cpu_s_with_helpers, share_out};
 use crate::FOLDER_INTERVAL;
 use crate::exit::Exit;
 use crate::interrupt::{self, Interrupt};
@@ -25,7 +25,7 @@ pub fn simulate(
     interrupt: &Interrupt,
     may_spread: bool,
 ) -> anyhow::Result<(Summary, Attachments)> {
-    let (spec, _core) = (model.spec(), Core::take());
+    let (spec, _core, began_s) = (model.spec(), Core::take(), cpu_s_with_helpers());
     let started = if may_spread && lock_step::suits(&spec) {
         model.start_lock_step()
     } else {
@@ -54,7 +54,8 @@ pub fn simulate(
         digests.push(digest);
     }
     let model = named_totals(&spec, &oracle.outcome().totals);
-    Ok((Summary { state: State::Finished, model, ..Summary::of_rows(&spec.tables, &digests) }, tables))
+    let cpu_s = cpu_s_with_helpers() - began_s;
+    Ok((Summary { state: State::Finished, model, cpu_s, ..Summary::of_rows(&spec.tables, &digests) }, tables))
 }
 
 /// The same on a thread of its own, for a model whose calls are too long to wait for. An interruption leaves that thread behind.

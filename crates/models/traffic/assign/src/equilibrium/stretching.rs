@@ -2,12 +2,12 @@
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tidewarp_model::{EarlierRun, Scenario};
+use tidewarp_model::{EarlierRun, Scenario, Table};
 
-use super::{Equilibrium, Runner, with};
+use super::{CutOff, Equilibrium, Runner, with};
 use crate::iteration::FinishedRun;
 use crate::strain::strain_table;
-use crate::stretch::{Account, Errand, StretchAccount};
+use crate::stretch::Account;
 
 /// What a stretch's worker needs, for the network and for each of the region's trips. `journal/stretches.md` has the measurements.
 const LEAST_BYTES: u64 = 64 << 20;
@@ -16,8 +16,8 @@ const BYTES_FOR_A_TRIP_BEYOND: u64 = 30;
 
 /// A runner whose runs' tables can be had.
 pub trait Reader: Runner {
-    /// No later run may read them.
-    fn take_tables(&mut self, run: &FinishedRun) -> Result<EarlierRun>;
+    /// It can be had again after the run has been discarded. The answer may lack the other tables.
+    fn table_of(&mut self, run: &FinishedRun, table: &Table) -> Result<EarlierRun>;
 }
 
 /// Some iterations in a row.
@@ -43,7 +43,16 @@ impl Equilibrium {
     /// Iterates as a stretch, in one run that wants a single worker. The last one's [run](Self::stretch) is then no longer needed.
     /// Of the runs that its iterations name, only the last one's `plans` can be read.
     pub fn stride(&mut self, runner: &mut dyn Reader, stride: Stride) -> Result<Option<Examination>> {
-        let (account, stretch) = self.order(runner, &self.stretch_name(stride), Errand::Iterate(stride))?;
+        let order = serde_json::to_string(&serde_json::to_string(&(&*self, stride))?)?;
+        let after = self.stretch().map(|run| format!("stretch.after='{}'", run.id));
+        let scenario = with(&self.scenario, [format!("stretch.order={order}")].into_iter().chain(after));
+        let inputs = Vec::from_iter(self.stretch().into_iter().chain(&self.hierarchy));
+        let stretch = self.run(runner, &self.stretch_name(stride), scenario, &inputs)?;
+        let account = Account::read(&runner.table_of(&stretch, &Account::table())?)?;
+        if account.iterations.is_empty() {
+            return Err(CutOff(account.plans.total("cut_off")?).into());
+        }
+        self.region.as_mut().context("only a region has stretches")?.stretch = Some(stretch.clone());
         self.iterations.extend(account.iterations);
         self.iterations.last_mut().context("a stride has no iteration")?.plans.id = stretch.id;
         self.plans = account.plans;
@@ -71,19 +80,12 @@ impl Equilibrium {
         LEAST_BYTES + BYTES_FOR_A_TRIP * self.trips + BYTES_FOR_A_TRIP_BEYOND * all_trips
     }
 
-    /// As [`Self::branch`], by a stretch.
-    pub fn branch_within(
-        &self,
-        runner: &mut dyn Reader,
-        name: &str,
-        changes: &crate::Changes,
-    ) -> Result<Self> {
-        let (mut branch, name) = (self.named_branch(name), format!("{}{name}-diversions", self.prefix));
+    /// As [`Self::branch`], but its first [stride](Self::stride) moves the trips whose routes are closed, or gives [`CutOff`].
+    pub fn branch_within(&self, name: &str, changes: &crate::Changes) -> Result<Self> {
+        let mut branch = self.named_branch(name);
         branch.scenario.overrides.push(super::project_key(changes)?);
         branch.hierarchy = None;
-        let (account, stretch) = branch.order(runner, &name, Errand::Divert(name.clone()))?;
-        branch.plans = FinishedRun { id: stretch.id, ..account.plans };
-        branch.unless_cut_off()
+        Ok(branch)
     }
 
     /// Makes the further runs that show how far its last loading can be trusted. `spent` is told of each.
@@ -101,30 +103,10 @@ impl Equilibrium {
         let mut strains = Vec::new();
         if let Some(run) = self.strain(runner)? {
             let add = |row: &[u64]| strains.push([row[2], row[3], row[4], row[5]]);
-            runner.take_tables(&run)?.read(&strain_table(), EarlierRun::ALL_ROWS, add);
+            runner.table_of(&run, &strain_table())?.read(&strain_table(), EarlierRun::ALL_ROWS, add);
+            spent(run);
         }
         Ok(Examination { tipped_ms, strains })
-    }
-
-    fn order(
-        &mut self,
-        runner: &mut dyn Reader,
-        name: &str,
-        errand: Errand,
-    ) -> Result<(Account, FinishedRun)> {
-        let order = serde_json::to_string(&serde_json::to_string(&(&*self, errand))?)?;
-        let after = self.stretch().map(|run| format!("stretch.after='{}'", run.id));
-        let scenario = with(&self.scenario, [format!("stretch.order={order}")].into_iter().chain(after));
-        let stretch = self.run(
-            runner,
-            name,
-            scenario,
-            &Vec::from_iter(self.stretch().into_iter().chain(&self.hierarchy)),
-        )?;
-        let copy =
-            runner.run(&format!("{name}-account"), StretchAccount::scenario(&stretch)?, &[&stretch])?;
-        self.region.as_mut().context("only a region has stretches")?.stretch = Some(stretch.clone());
-        Ok((StretchAccount::read(&runner.take_tables(&copy)?)?, stretch))
     }
 
     pub(crate) fn of_scenario(self, scenario: Scenario) -> Self {
@@ -139,17 +121,16 @@ impl Equilibrium {
     pub(crate) fn see_to(
         &mut self,
         runner: &mut dyn Reader,
-        errand: &Errand,
+        Stride { iterations: count, left, examines }: Stride,
         keep_only: impl Fn(&[&str]),
     ) -> Result<Account> {
-        let Stride { iterations: count, left, examines } = match errand {
-            Errand::Iterate(stride) => *stride,
-            Errand::Divert(name) => {
-                let last = self.iterations.last().context("there is no iteration to branch from")?;
-                let plans = self.replan(runner, name, &last.loading, 0)?;
-                return Ok(Account { iterations: Vec::new(), plans, examination: None });
+        if self.stretch().is_none() {
+            let last = self.iterations.last().context("there is no iteration to branch from")?;
+            self.plans = self.replan(runner, &format!("{}diversions", self.prefix), &last.loading, 0)?;
+            if self.plans.total("cut_off")? > 0 {
+                return Ok(Account { iterations: Vec::new(), plans: self.plans.clone(), examination: None });
             }
-        };
+        }
         for later in (0..count).rev() {
             let last = self.iterate(runner, self.damping(left.saturating_add(later)))?;
             let needed = [&*last.loading.id, &last.next_plans().id, &last.plans.id];

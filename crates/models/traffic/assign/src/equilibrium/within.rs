@@ -34,14 +34,19 @@ impl Equilibrium {
         let background = &self.iterations.last().context("there is no loading to replay")?.loading;
         let around =
             Vec::from_iter(BTreeSet::from_iter(changes.values().flat_map(|link| [link.from, link.to])));
-        let (plans, loading, prefix) = (&self.plans.id, &background.id, format!("{}{name}-", self.prefix));
+        let (plans, loading) = (&self.plans.id, &background.id);
         let strained = Vec::from_iter(strained);
         let keys = format!(
             "cordon={{plans='{plans}',loading='{loading}',around='{around:?}',strained='{strained:?}',reach_ms={reach_ms}}}"
         );
         let scenario = with(&self.scenario, [project_key(changes)?, keys]);
-        let cordon = runner.run(&format!("{prefix}cordon"), scenario, &[&self.plans, background])?;
+        let cordon = runner.run(&self.cordon_name(name), scenario, &[&self.plans, background])?;
         Ok(self.in_region(name, cordon, background.clone()))
+    }
+
+    /// That of the run which draws the region of this name.
+    pub fn cordon_name(&self, name: &str) -> String {
+        format!("{}{name}-cordon", self.prefix)
     }
 
     /// As [`Self::within`], if `other` is that region of `whole`, and that has the same plans as this. A generated city's seeds all do.

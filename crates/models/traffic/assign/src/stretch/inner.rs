@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use fixedbitset::FixedBitSet;
-use tidewarp_model::{EarlierRun, EarlierRuns, LpSet, Model, Scenario};
+use tidewarp_model::{EarlierRun, EarlierRuns, LpSet, Model, Scenario, Table};
 use tidewarp_rows::{RowDigest, digest_without_asides};
 use tidewarp_sequential::{Oracle, Sequential};
 
@@ -87,7 +87,7 @@ impl<N: BaseNetwork> Runner for InnerRunner<N> {
 }
 
 impl<N: BaseNetwork> Reader for InnerRunner<N> {
-    fn take_tables(&mut self, run: &FinishedRun) -> Result<EarlierRun> {
+    fn table_of(&mut self, run: &FinishedRun, _: &Table) -> Result<EarlierRun> {
         Ok(EarlierRuns(Some(self.store.clone())).named(&run.id))
     }
 }

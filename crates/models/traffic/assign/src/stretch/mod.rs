@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::Context as _;
 use serde::{Deserialize, Serialize};
-use tidewarp_model::{Context, EarlierRun, LpSet, Model, ModelSpec, Scenario, ScenarioError, Time};
+use tidewarp_model::{Context, EarlierRun, LpSet, Model, ModelSpec, Scenario, ScenarioError, Table, Time};
 use tidewarp_traffic::Settings;
 
 use self::bytes_table::{bytes_table, emit_bytes, read_bytes};
@@ -27,28 +27,30 @@ use crate::roads::{BaseNetwork, Roads};
 const KEPT: &str = "kept";
 const ACCOUNT: &str = "account";
 
-/// What a stretch is to do.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Errand {
-    /// Moves the trips whose routes are closed, by a run of this name.
-    Divert(String),
-    Iterate(Stride),
-}
-
 /// What it did. It names no run outside the stretch, so that its rows are the same in every folder.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Account {
     pub iterations: Vec<Iteration>,
-    /// What the next loading will drive.
+    /// What the next loading will drive. If those leave trips with no way, there are no iterations.
     pub plans: FinishedRun,
     pub examination: Option<Examination>,
+}
+
+impl Account {
+    pub fn table() -> Table {
+        bytes_table(ACCOUNT)
+    }
+
+    pub fn read(run: &EarlierRun) -> serde_json::Result<Self> {
+        serde_json::from_slice(&read_bytes(run, ACCOUNT))
+    }
 }
 
 /// The model for a traffic scenario that has `stretch`. Any run can read its plans, which are the routes as they were last driven.
 pub struct Stretch<N> {
     roads: Roads<N>,
     search: Equilibrium,
-    errand: Errand,
+    stride: Stride,
     /// The stretch before it.
     after: Option<EarlierRun>,
     /// Whichever tile is built first does the work. It follows from the inputs alone, so it is no state.
@@ -83,10 +85,10 @@ impl<N: BaseNetwork> Model for Stretch<N> {
         own.overrides.retain(|key| !key.starts_with("stretch."));
         scenario.read(|root| {
             let (roads, keys) = (Roads::read(root, &Settings::read(root)?)?, root.get("stretch"));
-            let (search, errand): (Equilibrium, _) =
+            let (search, stride): (Equilibrium, _) =
                 serde_json::from_str(&keys.get("order").text()?).map_err(|error| keys.error(error))?;
             let after = keys.get("after").optional().map(|name| name.earlier_run()).transpose()?;
-            Ok(Self { roads, search: search.of_scenario(own), errand, after, done: OnceLock::new() })
+            Ok(Self { roads, search: search.of_scenario(own), stride, after, done: OnceLock::new() })
         })
     }
 
@@ -134,7 +136,7 @@ impl<N: BaseNetwork> Stretch<N> {
             runs.into_iter().for_each(|(run, tables)| store.add(run, tables));
         }
         let (mut search, mut runner) = (self.search.clone(), InnerRunner::new(store.clone(), &self.roads));
-        let account = search.see_to(&mut runner, &self.errand, |needed| store.keep_only(needed))?;
+        let account = search.see_to(&mut runner, self.stride, |needed| store.keep_only(needed))?;
 
         let tables_of = |run: &FinishedRun| store.tables_of(&run.id).context("an inner run is gone");
         let last = account.iterations.last();
@@ -147,56 +149,5 @@ impl<N: BaseNetwork> Stretch<N> {
         let mut plans: Vec<Rows> = Arc::into_inner(driven).context("an inner run is still being read")?;
         plans.truncate(Plans::tables().len());
         Ok(Done { plans: plans.into(), kept, account: serde_json::to_vec(&account)? })
-    }
-}
-
-/// The model for a scenario that has only `account_of`. It copies a stretch's account, which can then be fetched without the plans.
-pub struct StretchAccount(EarlierRun);
-
-impl StretchAccount {
-    pub(crate) fn scenario(stretch: &FinishedRun) -> Result<Scenario, ScenarioError> {
-        Scenario::new("account.toml", "model = 'traffic'", &[format!("account_of='{}'", stretch.id)])
-    }
-
-    pub(crate) fn read(run: &EarlierRun) -> serde_json::Result<Account> {
-        serde_json::from_slice(&read_bytes(run, ACCOUNT))
-    }
-}
-
-impl Model for StretchAccount {
-    const NAME: &'static str = "traffic";
-
-    type State = ();
-    type Event = ();
-    type Cell = ();
-    type Item = ();
-    type TileConstants = Vec<u8>;
-
-    fn accepts(scenario: &Scenario) -> bool {
-        scenario.model == Self::NAME && scenario.overrides.iter().any(|key| key.starts_with("account_of="))
-    }
-
-    fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
-        scenario.read(|root| root.get("account_of").earlier_run().map(Self))
-    }
-
-    fn spec(&self) -> ModelSpec {
-        ModelSpec { tables: vec![bytes_table(ACCOUNT)], ..ModelSpec::new(1, 0..1, 1) }
-    }
-
-    fn constants(&self, _: &LpSet) -> Vec<u8> {
-        read_bytes(&self.0, ACCOUNT)
-    }
-
-    fn constants_bytes(account: &Vec<u8>) -> usize {
-        account.len()
-    }
-
-    fn start(&self, _: &mut Context<Self>) {}
-
-    fn handle(&self, _: &mut Context<Self>, (): &()) {}
-
-    fn close(&self, lp: &mut Context<Self>, _: &[(Time, ())]) {
-        emit_bytes(lp, 0, lp.constants);
     }
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewarp_assign::{
     Admission, ChoosingLoading, Contraction, Cordon, FinishedRun, FirstPlans, Loading, Reader, Replanning,
-    Runner, Strain, Stretch, StretchAccount,
+    Runner, Strain, Stretch,
 };
-use tidewarp_model::{EarlierRun, EarlierRuns, Model, Scenario};
+use tidewarp_model::{EarlierRun, EarlierRuns, Model, Scenario, Table};
 use tidewarp_rows::{AttachedRuns, attachment_key, digest_without_asides, encode_part, read_words};
 use tidewarp_traffic::{City, choice_tables};
 
@@ -70,8 +70,7 @@ impl Runner for Memory {
     }
 
     fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> anyhow::Result<FinishedRun> {
-        let run = self.run_as::<StretchAccount>(name, &scenario);
-        let run = run.or_else(|| self.run_as::<Stretch<City>>(name, &scenario));
+        let run = self.run_as::<Stretch<City>>(name, &scenario);
         let run = run.or_else(|| self.run_as::<Cordon<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Strain<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<FirstPlans<City>>(name, &scenario));
@@ -84,7 +83,7 @@ impl Runner for Memory {
 }
 
 impl Reader for Memory {
-    fn take_tables(&mut self, run: &FinishedRun) -> anyhow::Result<EarlierRun> {
+    fn table_of(&mut self, run: &FinishedRun, _: &Table) -> anyhow::Result<EarlierRun> {
         Ok(self.runs().named(&run.id))
     }
 }

@@ -58,7 +58,7 @@ fn stretches_give_the_rows_of_ordinary_runs() {
         (0..4).rev().for_each(|left| _ = plain.iterate(&mut plainly, plain.damping(left)).unwrap());
         let expected = plain.examine(&mut plainly, drop).unwrap();
 
-        let mut search = region.branch_within(&mut memory, "project", &changes).unwrap();
+        let mut search = region.branch_within("project", &changes).unwrap();
         assert_eq!(
             search.stride(&mut memory, Stride { iterations: 1, left: 3, examines: false }).unwrap(),
             None

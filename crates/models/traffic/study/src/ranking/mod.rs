@@ -9,16 +9,15 @@ pub use order::Measure;
 use order::Order;
 pub use outputs::{OUTPUTS, RankingRecord, write_page};
 use serde::{Deserialize, Serialize};
-use tidewarp::{Chain, note};
+use tidewarp::Chain;
 
 use crate::cases::Cases;
 use crate::earlier_work;
-use crate::margins::Lever;
 use crate::project::Project;
-use crate::runner::ChainRunner;
+use crate::rounds::Figure;
+use crate::runner::{ChainRunner, Overseer};
 use crate::study::State;
 use crate::terms::Terms;
-use crate::verdict::Verdict;
 
 /// What the user asked for.
 #[derive(Serialize, Deserialize)]
@@ -45,41 +44,19 @@ impl Ranking {
         }
         let mut runner = ChainRunner::new(chain, self.terms.keeps_iterations);
         let named = Vec::from_iter((1..).map(|number| format!("project-{number}")).zip(&self.projects));
-        let mut cases = match Cases::start(&mut runner, &self.terms, &named) {
-            Ok(cases) => cases,
-            Err(error) => return runner.fail_at_start(error),
-        };
-        cases.advance(&mut runner, |runner, cases, state| {
-            outputs::save(self, runner, cases, state).map(drop)
-        })?;
-        while self.double(&mut runner, &mut cases)? {
-            cases.advance(&mut runner, |runner, _, state| outputs::note_state(&runner.chain, state))?;
+        let mut cases = Cases::new(&mut runner, &self.terms, &named)?;
+        let is_clear = |figures: &[Option<Figure>], project| Order::of(self, figures).is_clear(project);
+        let save = |overseer: &mut Overseer, cases: &Cases, state| outputs::save(self, overseer, cases, state).map(drop);
+        if let Err(error) = cases.judge(&mut runner, &is_clear, save) {
+            return runner.fail_at_start(error);
         }
         if self.sums_travel {
+            if runner.chain.has_worked() {
+                runner.oversee(|overseer| save(overseer, &cases, State::Running))?;
+            }
             travel::record(self, &mut runner, &cases)?;
         }
         cases.discard(&mut runner, &[])?;
-        outputs::save(self, &mut runner, &cases, State::Finished)?.finish(runner.chain)
-    }
-
-    /// Gives more work to the projects whose places are in doubt, and says whether there are any. The figures so far are saved.
-    fn double(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<bool> {
-        if runner.chain.has_worked() {
-            outputs::save(self, runner, cases, State::Running)?;
-        }
-        let verdicts = Vec::from_iter((0..self.projects.len()).map(|project| Verdict::of(cases, project)));
-        let (order, mut going_on) = (Order::of(self, &verdicts), 0);
-        for (project, verdict) in verdicts.into_iter().enumerate() {
-            let Some(mut verdict) = verdict else { continue };
-            if verdict.has_sound_figures() && order.is_clear(project) {
-                // A region that is too small may be wrong, and not only unsure.
-                verdict.levers.retain(|&lever| lever == Lever::Reach);
-            }
-            going_on += usize::from(cases.double(runner, project, &verdict)?);
-        }
-        if going_on > 0 {
-            note(format_args!("Going on with {going_on} of the {} projects", self.projects.len()));
-        }
-        Ok(going_on > 0)
+        runner.oversee(|overseer| outputs::save(self, overseer, &cases, State::Finished))?.finish(runner.chain)
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ranking;
 use crate::interval::Interval;
-use crate::verdict::Verdict;
+use crate::rounds::Figure;
 
 /// A figure is close enough for a ranking once its margin is under this share of it.
 const CLOSE_SHARE: f64 = 0.2;
@@ -27,16 +27,16 @@ pub struct Order {
 }
 
 impl Order {
-    pub fn of(ranking: &Ranking, verdicts: &[Option<Verdict>]) -> Self {
-        let figures = ranking.projects.iter().zip(verdicts).map(|(project, verdict)| {
-            let saved = verdict.as_ref()?.vehicle_hours_saved;
+    pub fn of(ranking: &Ranking, all: &[Option<Figure>]) -> Self {
+        let figures = ranking.projects.iter().zip(all).map(|(project, figure)| {
+            let saved = figure.as_ref()?.saved;
             match ranking.by {
                 Measure::Hours => Some(saved),
                 Measure::HoursPerCost => per_cost(saved, project.cost),
             }
         });
-        let is_sound = |verdict: &Option<Verdict>| verdict.as_ref().is_some_and(Verdict::has_sound_figures);
-        Self { figures: figures.collect(), are_sound: verdicts.iter().map(is_sound).collect() }
+        let is_sound = |figure: &Option<Figure>| figure.is_some_and(|it| it.is_sound);
+        Self { figures: figures.collect(), are_sound: all.iter().map(is_sound).collect() }
     }
 
     /// Equal ones stay in the user's order, and those with no figure come last.
@@ -55,15 +55,16 @@ impl Order {
         [1 + better, self.figures.len() - worse]
     }
 
-    /// Whether a narrower interval for this project would tell its user nothing.
+    /// Whether a narrower interval for this project would tell its user nothing, by the figures that there are.
     pub fn is_clear(&self, project: usize) -> bool {
         let sound =
             self.figures.iter().zip(&self.are_sound).filter_map(|(figure, &is)| figure.filter(|_| is));
         let best = sound.map(|figure| figure.low).fold(0.0, f64::max);
         let [first, last] = self.places(project);
+        let unknown = self.figures.iter().filter(|it| it.is_none()).count();
         self.figures[project].is_some_and(|own| {
             own.margin() <= SLIGHT_SHARE * best
-                || first == last && own.margin() <= CLOSE_SHARE * own.mean.abs()
+                || first + unknown == last && own.margin() <= CLOSE_SHARE * own.mean.abs()
         })
     }
 }

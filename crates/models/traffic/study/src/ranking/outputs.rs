@@ -1,5 +1,6 @@
 //! What a ranking leaves in its folder, and tells its user.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -11,13 +12,15 @@ use tidewarp_results::Writer;
 
 use super::Ranking;
 use super::order::{Measure, Order, per_cost};
-use crate::cases::{BASE, Cases};
+use crate::cases::{BASE, Cases, Stage};
 use crate::changed_links::ChangedLink;
 use crate::interval::Interval;
 use crate::outputs::write_iterations;
 use crate::page;
-use crate::runner::{ChainRunner, check_own};
+use crate::rounds::Figure;
+use crate::runner::{Overseer, check_own};
 use crate::study::State;
+use crate::terms::Effort;
 use crate::verdict::{Effect, Verdict};
 use crate::verdict_words::CLONES;
 
@@ -41,6 +44,9 @@ pub struct RankingRecord {
     pub wall_s: f64,
     #[serde(default)]
     pub cpu_s: f64,
+    /// The part of that which each project's own runs took, by its name.
+    #[serde(default)]
+    pub core_hours: BTreeMap<String, f64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,23 +68,27 @@ pub struct Ranked {
 
 pub(super) fn save(
     asked: &Ranking,
-    runner: &mut ChainRunner,
+    runner: &mut Overseer,
     cases: &Cases,
     state: State,
 ) -> Result<RankingRecord> {
     let mut verdicts = Vec::from_iter((0..asked.projects.len()).map(|project| Verdict::of(cases, project)));
-    let order = Order::of(asked, &verdicts);
+    let order = Order::of(asked, &Vec::from_iter(verdicts.iter().map(|it| it.as_ref().map(Figure::of))));
     let ranked = |(rank, index): (usize, usize)| {
         let (project, verdict) = (&asked.projects[index], verdicts[index].take());
         let [best_rank, worst_rank] = order.places(index);
         let is_settled =
             |it: &Verdict| it.effect != Effect::Unknown && (it.has_settled || order.is_clear(index));
+        let rests = matches!(cases.trials[index].stage, Stage::Resting(_));
+        let settled = rests && verdict.as_ref().is_some_and(is_settled);
+        // Work that is under way may yet show that the figure is wrong.
+        let verdict = verdict.map(|it| if rests { it } else { it.cut_short() });
         Ranked {
             project: project.name.clone(),
             rank,
             best_rank,
             worst_rank,
-            settled: state == State::Finished && verdict.as_ref().is_some_and(is_settled),
+            settled,
             cost: project.cost,
             hours_per_cost: verdict.as_ref().and_then(|it| per_cost(it.vehicle_hours_saved, project.cost)),
             changes: project.changed_links.clone(),
@@ -95,7 +105,7 @@ pub(super) fn save(
         .extend(asked.terms.has_clones.then(|| CLONES.into()).into_iter().chain(unsettled(&projects, state)));
     let record = RankingRecord {
         state,
-        settled: projects.iter().all(|it| it.settled),
+        settled: state == State::Finished && projects.iter().all(|it| it.settled),
         study: asked.terms.study.digest.clone(),
         by: asked.by,
         projects,
@@ -103,11 +113,12 @@ pub(super) fn save(
         warnings,
         wall_s: runner.chain.seconds(),
         cpu_s: runner.chain.cpu_seconds(),
+        core_hours: cases.trials.iter().map(|it| (it.project.name.clone(), it.cpu_s / 3600.0)).collect(),
     };
     runner.chain.save_runs()?;
     let mut named = vec![(BASE.to_owned(), &cases.base[..])];
     for (index, project) in asked.projects.iter().enumerate() {
-        let area = cases.effort(index).map_or(0, |effort| effort.area);
+        let Some(Effort { area, .. }) = cases.effort(index) else { continue };
         let [base, own] = cases.pair(index, area);
         let has_own_base = cases.trials[index].areas[area].region.is_some();
         named.extend(has_own_base.then(|| (format!("{BASE} of {}", project.name), base)));
@@ -121,19 +132,6 @@ pub(super) fn save(
     record.write_table(folder)?;
     folder.write_json(RankingRecord::NAME, &record)?;
     Ok(record)
-}
-
-/// Leaves the figures as they are.
-pub(super) fn note_state(chain: &Chain, state: State) -> Result<()> {
-    let Ok(Some(record)) = RankingRecord::of(chain.folder()) else { return Ok(()) };
-    let record = RankingRecord {
-        state,
-        settled: false,
-        wall_s: chain.seconds(),
-        cpu_s: chain.cpu_seconds(),
-        ..record
-    };
-    Ok(chain.folder().write_json(RankingRecord::NAME, &record)?)
 }
 
 fn unsettled(projects: &[Ranked], state: State) -> Option<String> {
@@ -198,12 +196,13 @@ impl RankingRecord {
                 _ => format!("{:.2e}", it.mean),
             });
             let per_cost = per_cost.unwrap_or_default();
+            let spent = self.core_hours.get(project).map(|hours| format!("{hours:.2}")).unwrap_or_default();
             Some(format!(
-                "\n  {rank:4} {mean:12.1} {low:10.1} {high:10.1} {per_cost:>10} {iterations:10}  {project}{remark}"
+                "\n  {rank:4} {mean:12.1} {low:10.1} {high:10.1} {per_cost:>10} {iterations:10} {spent:>10}  {project}{remark}"
             ))
         };
         let lines = String::from_iter(self.projects.iter().filter_map(line));
-        format!("rank  hours saved        low       high hours/cost iterations  project{lines}")
+        format!("rank  hours saved        low       high hours/cost iterations core-hours  project{lines}")
     }
 
     fn closing_report(&self, folder: &Folder) -> String {

@@ -1,0 +1,314 @@
+//! Carries out the runs that the cases want, each as soon as what it reads is there. No project waits for another's.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use anyhow::{Result, anyhow};
+use tidewarp::{Chain, Room, Scenario, Share, Time};
+use tidewarp_assign::{CutOff, Equilibrium, Stride};
+
+use crate::branch::Branch;
+use crate::cases::{BASE, Cases, Stage};
+use crate::project::Project;
+use crate::regions::{Area, Extent, Region};
+use crate::rounds::IsClear;
+use crate::runner::{ChainRunner, Overseer, SideRunner};
+use crate::study::State;
+use crate::terms::Terms;
+use crate::time_left::Countdown;
+
+/// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
+const OVERTIME_MS: Time = 24 * 3_600_000;
+/// Figures are written no more often than takes this part of the time.
+const PART_FOR_FIGURES: u32 = 10;
+/// A run that goes on beside stretches has a worker for so many trips, within these bounds.
+const TRIPS_FOR_A_WORKER: u64 = 100_000;
+const WORKERS: [u64; 2] = [2, 20];
+
+/// Names a task. The record and the digest have their runs in this order, in which none comes before one that it reads.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Seed(usize),
+    Cordon { project: usize, area: usize, seed: usize },
+    Stride { case: Case, seed: usize, done: usize },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Case {
+    WholeBase,
+    In { project: usize, area: usize, is_base: bool },
+}
+
+enum Task<'a> {
+    Seed(usize),
+    Cordon { extent: Extent, area: usize, project: &'a Project, whole: Equilibrium },
+    Stride { branch: Box<Branch<'a>>, stride: Stride, is_of_first_round: bool },
+}
+
+enum Answer<'a> {
+    Start(Box<Equilibrium>),
+    Branch(Box<Branch<'a>>),
+}
+
+/// The least begins first. So all projects have figures early, and the last tasks to end are short.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Urgency {
+    /// Whether no earlier command had begun it.
+    is_new: bool,
+    round: usize,
+    done: usize,
+    trips: Reverse<u64>,
+}
+
+#[derive(Default)]
+struct Agenda {
+    /// All that have waited or begun.
+    known: BTreeSet<Place>,
+    waiting: BTreeSet<(Urgency, Place)>,
+    /// Those that an earlier command had begun, and that have yet to end.
+    repeated: BTreeSet<Place>,
+}
+
+impl<'a> Cases<'a> {
+    /// Gives every project all the work that it needs. `save` is called now and then and at a stop, so that there are figures
+    /// whenever the work ends. A project that strands trips in its first round gives the error [`CutOff`].
+    pub fn judge(
+        &mut self,
+        runner: &mut ChainRunner,
+        is_clear: IsClear,
+        save: impl Fn(&mut Overseer, &Self, State) -> Result<()>,
+    ) -> Result<()> {
+        let (terms, expansion, scenario) = (self.terms, self.expansion, runner.chain.scenario().clone());
+        let (mut agenda, countdown) = (Agenda::default(), Countdown::new("iterations"));
+        let (mut has_news, mut next_save) = (false, Instant::now());
+        // A resumed command leaves the figures alone until it has caught up with them.
+        let may_save = |chain: &Chain, agenda: &Agenda| chain.has_worked() && agenda.repeated.is_empty();
+        let outcome = runner.as_they_come(
+            |runner, task: Task<'a>| {
+                let answer = task.carry_out(runner, &scenario, terms, expansion, &countdown)?;
+                Ok((answer, runner.cpu_s))
+            },
+            |overseer, answers, room| {
+                has_news |= !answers.is_empty();
+                for (place, (answer, cpu_s)) in answers {
+                    agenda.repeated.remove(&place);
+                    self.take_in(overseer, place, answer, cpu_s)?;
+                }
+                if !room.is_open() {
+                    return Ok(());
+                }
+                self.decide(overseer, is_clear)?;
+                self.branch()?;
+                countdown.set_all(self.list(overseer.chain, &mut agenda));
+                agenda.waiting.retain(|&(_, place)| !self.start(place, room));
+                let began = Instant::now();
+                if has_news && began >= next_save && may_save(overseer.chain, &agenda) {
+                    save(overseer, self, State::Running)?;
+                    (has_news, next_save) = (false, began + began.elapsed() * PART_FOR_FIGURES);
+                }
+                Ok(())
+            },
+        );
+        if outcome.is_err() && may_save(&runner.chain, &agenda) {
+            // Whatever stopped the work is what to tell.
+            runner.oversee(|overseer| save(overseer, self, State::Stopped)).ok();
+        }
+        outcome
+    }
+
+    fn take_in(&mut self, overseer: &mut Overseer, place: Place, answer: Answer<'a>, cpu_s: f64) -> Result<()> {
+        if let Place::Cordon { project, .. } | Place::Stride { case: Case::In { project, .. }, .. } = place {
+            self.trials[project].cpu_s += cpu_s;
+        }
+        match (place, answer) {
+            (Place::Seed(seed), Answer::Start(start)) => self.starts.put(seed, *start),
+            (Place::Cordon { project, area, seed }, Answer::Start(start)) => {
+                let trial = &mut self.trials[project];
+                if let Stage::Opening(extent) = &trial.stage {
+                    let region = Region::of(extent.clone(), *start);
+                    return self.open(overseer, project, region);
+                }
+                trial.areas[area].region.as_mut().expect("it has a cordon").starts.put(seed, *start);
+            }
+            (Place::Stride { case, seed, .. }, Answer::Branch(branch)) => match case {
+                Case::WholeBase => self.base[seed] = *branch,
+                Case::In { project, area, is_base } => match &mut self.trials[project].areas[area] {
+                    Area { region: Some(region), .. } if is_base => region.base[seed] = *branch,
+                    Area { project, .. } => project[seed] = *branch,
+                },
+            },
+            _ => unreachable!("a task's answer is of its own kind"),
+        }
+        Ok(())
+    }
+
+    /// Gives each case a branch for every seed that is wanted, and that has its start.
+    fn branch(&mut self) -> Result<()> {
+        let (wholes, of_base) = (&self.starts, self.wanted_of_base().len());
+        let add = |branches: &mut Vec<Branch<'a>>, starts: &[Equilibrium], seeds: usize, named| {
+            for (seed, start) in starts.iter().enumerate().take(seeds).skip(branches.len()) {
+                branches.push(Branch::new(start, Clone::clone(&named), seed)?);
+            }
+            anyhow::Ok(())
+        };
+        add(&mut self.base, wholes, of_base, (BASE.to_owned(), None))?;
+        for trial in self.trials.iter_mut().filter(|trial| matches!(trial.stage, Stage::Iterating)) {
+            let (seeds, first) = (trial.wanted.seeds, trial.first_in_use());
+            for (area, Area { region, project }) in trial.areas.iter_mut().enumerate().skip(first) {
+                if let Some(region) = region {
+                    region.share_its_cordon(area, &wholes[..seeds.min(wholes.len())]);
+                    add(&mut region.base, &region.starts, seeds, (BASE.to_owned(), None))?;
+                }
+                let starts = region.as_ref().map_or(wholes, |region| &region.starts);
+                add(project, starts, seeds, (trial.name.clone(), Some(trial.project)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// By seed, the most iterations that any project on the whole network is to have.
+    fn wanted_of_base(&self) -> Vec<usize> {
+        let whole = self.trials.iter().filter(|it| it.areas.last().is_some_and(|area| area.region.is_none()));
+        let under =
+            |seed| whole.clone().filter(|it| seed < it.wanted.seeds).map(|it| it.wanted.iterations).max();
+        (0..).map_while(under).collect()
+    }
+
+    fn branches(&self, case: Case) -> &[Branch<'a>] {
+        match case {
+            Case::WholeBase => &self.base,
+            Case::In { project, area, is_base } => self.pair(project, area)[usize::from(!is_base)],
+        }
+    }
+
+    /// The iterations that a branch is to have.
+    fn goal(&self, case: Case, seed: usize) -> usize {
+        match case {
+            Case::WholeBase => self.wanted_of_base()[seed],
+            Case::In { project, .. } => self.trials[project].wanted.iterations,
+        }
+    }
+
+    /// Adds the tasks that could begin. Gives the iterations that all branches are to have.
+    fn list(&self, chain: &Chain, agenda: &mut Agenda) -> usize {
+        let mut offer = |place, (round, done, trips), first_run: &dyn Fn() -> String| {
+            if agenda.known.insert(place) {
+                let is_new = !chain.has_finished(&first_run());
+                agenda.waiting.insert((Urgency { is_new, round, done, trips: Reverse(trips) }, place));
+                agenda.repeated.extend((!is_new).then_some(place));
+            }
+        };
+        for seed in 0..self.trials.iter().map(|trial| trial.wanted.seeds).max().unwrap_or(0) {
+            let name = || Equilibrium::reseeding_name(self.terms.skipped_seeds + seed as u32);
+            offer(Place::Seed(seed), (0, 0, u64::MAX), &name);
+        }
+        let (mut cases, mut all) = (vec![(Case::WholeBase, 0)], 0);
+        for (project, trial) in self.trials.iter().enumerate() {
+            let round = trial.figures.len();
+            let mut draw = |extent: &Extent, area, seed: usize| {
+                let name = || self.starts[seed].cordon_name(&extent.name(area));
+                offer(Place::Cordon { project, area, seed }, (round, 0, u64::MAX), &name);
+            };
+            match &trial.stage {
+                Stage::Opening(extent) if !self.starts.is_empty() => draw(extent, trial.areas.len(), 0),
+                Stage::Iterating => {
+                    for (area, Area { region, .. }) in trial.areas.iter().enumerate().skip(trial.first_in_use()) {
+                        let Some(region) = region else { continue };
+                        let seeds = 0..trial.wanted.seeds.min(self.starts.len());
+                        seeds.filter(|&it| !region.starts.has(it)).for_each(|it| draw(&region.extent, area, it));
+                    }
+                }
+                _ => {}
+            }
+            for (area, Area { region, .. }) in trial.areas.iter().enumerate() {
+                let own = [false, true].into_iter().filter(|&is_base| !is_base || region.is_some());
+                cases.extend(own.map(|is_base| (Case::In { project, area, is_base }, round)));
+            }
+        }
+        for (case, round) in cases {
+            let is_in_use = !matches!(case, Case::In { project, area, .. } if area < self.trials[project].first_in_use());
+            for (seed, branch) in self.branches(case).iter().enumerate() {
+                let done = branch.iterations().len();
+                let goal = if is_in_use { self.goal(case, seed) } else { done };
+                all += goal;
+                if done < goal {
+                    let name = || branch.first_run(branch.stride(self.terms, goal));
+                    offer(Place::Stride { case, seed, done }, (round, done, branch.equilibrium.trips()), &name);
+                }
+            }
+        }
+        all
+    }
+
+    /// Says whether there was room for it.
+    fn start(&self, place: Place, room: &mut Room<Place, Task<'a>>) -> bool {
+        let on_workers = |trips: u64| match self.terms.first_reach_minutes() {
+            Some(_) => Share::Workers((trips / TRIPS_FOR_A_WORKER).clamp(WORKERS[0], WORKERS[1]) as u32),
+            None => Share::Even,
+        };
+        let share = match place {
+            Place::Seed(_) | Place::Cordon { .. } => on_workers(self.terms.study.trips),
+            Place::Stride { case, seed, .. } => {
+                let branch = &self.branches(case)[seed];
+                let alone = branch.stretch_bytes().map(|bytes| Share::OneCore { bytes });
+                alone.unwrap_or(on_workers(branch.equilibrium.trips()))
+            }
+        };
+        room.fits(share).then(|| room.start(place, share, self.task(place))).is_some()
+    }
+
+    fn task(&self, place: Place) -> Task<'a> {
+        match place {
+            Place::Seed(seed) => Task::Seed(seed),
+            Place::Cordon { project, area, seed } => {
+                let trial = &self.trials[project];
+                let extent = match &trial.stage {
+                    Stage::Opening(extent) => extent,
+                    _ => &trial.areas[area].region.as_ref().expect("it has a cordon").extent,
+                };
+                Task::Cordon { extent: extent.clone(), area, project: trial.project, whole: self.starts[seed].clone() }
+            }
+            Place::Stride { case, seed, .. } => {
+                let branch = &self.branches(case)[seed];
+                Task::Stride {
+                    stride: branch.stride(self.terms, self.goal(case, seed)),
+                    branch: branch.clone().into(),
+                    is_of_first_round: matches!(case, Case::In { project, .. } if self.trials[project].reached.is_none()),
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Task<'a> {
+    fn carry_out(
+        self,
+        runner: &mut SideRunner,
+        scenario: &Scenario,
+        terms: &Terms,
+        expansion: f64,
+        countdown: &Countdown,
+    ) -> Result<Answer<'a>> {
+        Ok(match self {
+            Self::Seed(seed) => {
+                let (study, seed) = (&terms.study, terms.skipped_seeds + seed as u32);
+                let is_of_a_sample = expansion < study.expansion;
+                let start = Equilibrium::reseed(runner, scenario, study.rule, &study.history, seed, is_of_a_sample)?;
+                Answer::Start(start.with_overtime(OVERTIME_MS)?.into())
+            }
+            Self::Cordon { extent, area, project, whole } => {
+                Answer::Start(extent.draw(runner, area, project, &whole)?.into())
+            }
+            Self::Stride { mut branch, stride, is_of_first_round } => {
+                // Only at the start is that a reason to give up all the work.
+                let late = |it: anyhow::Error| if it.is::<CutOff>() && !is_of_first_round { anyhow!("{it:#}") } else { it };
+                let examination = branch.go_on(runner, stride, expansion, countdown).map_err(late)?;
+                if let Some(examination) = examination {
+                    branch.note_findings(runner, examination, expansion, terms.clones_by_chance().is_some())?;
+                }
+                Answer::Branch(branch)
+            }
+        })
+    }
+}
