@@ -51,7 +51,7 @@ fn a_ranking_is_the_same_on_workers_after_a_cancel_and_a_kill() {
     let rank = "rank study close.toml widen.toml --seeds 2 --iterations 4";
     rig.ok(&format!("{rank} --sequential --out calm"));
     let mut command = rig.start(&format!("{rank} --workers 2 --out rough"));
-    command.wait_until("it has figures", || rig.status("rough")["projects"].get(0).map(drop));
+    command.wait_until("both have figures", || rig.status("rough")["projects"][1].get("effect").map(drop));
     rig.ok("cancel rough");
     command.exits_with(3);
     let status = rig.status("rough");

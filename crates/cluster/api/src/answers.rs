@@ -91,6 +91,9 @@ pub struct AgentStatus {
     pub open_streams: i64,
     pub coordinator: Option<Address>,
     pub hosts: Vec<Address>,
+    /// Those of the hosts and of the machines that have joined them, if all are like this one and none has left.
+    #[serde(default)]
+    pub cluster_cores: u64,
 }
 
 /// The body of every answer that is not a success.

@@ -29,7 +29,9 @@ pub(crate) fn excerpt(shared: &Mutex<&mut Chain>, id: &str, table: &Table) -> Re
         let entry = chain.entry_of(id)?;
         if !chain.is_with_agents(entry) {
             let mut files = chain.tables_of(entry)?;
-            break Vec::from_iter((0..).map_while(|part| files.remove(&attachment_key(id, &table.name, part))));
+            break Vec::from_iter(
+                (0..).map_while(|part| files.remove(&attachment_key(id, &table.name, part))),
+            );
         }
         let place = entry.tables.iter().position(|it| it == table).context("the run has no such table")?;
         let (cluster, held, interrupt) =

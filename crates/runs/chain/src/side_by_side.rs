@@ -238,6 +238,11 @@ impl<'a> Chain<'a> {
         Box::new(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     }
 
+    /// About how many its workers have. There are none for runs in this process.
+    pub fn workers_cores(&self) -> anyhow::Result<u64> {
+        self.request.engine.job().map_or(Ok(0), |_| self.cluster()?.cores(&self.interrupt))
+    }
+
     fn solo_limits(&self) -> SoloLimits {
         let (most, bytes_each) = match &self.request.engine {
             Engine::Cluster { .. } => (SOLO_RUNS_SUBMITTED, Some(4 * self.most_bytes_sent)),

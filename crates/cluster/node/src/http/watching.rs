@@ -32,7 +32,9 @@ pub(super) async fn live_page() -> Html<String> {
 
 pub(super) async fn agent(State(api): Shared) -> Json<AgentStatus> {
     let coordinator = api.coordinator().await;
+    let guests = api.context.agent.inspect(|agent| agent.guests().len()).await;
     Json(AgentStatus {
+        cluster_cores: (api.context.identity.hosts.len() + guests) as u64 * u64::from(api.context.cores),
         address: api.context.identity.address.clone(),
         pid: std::process::id(),
         worker_pids: api.context.agent.worker_pids.lock().keys().copied().collect(),

@@ -68,6 +68,8 @@ struct Agenda {
     waiting: BTreeSet<(Urgency, Place)>,
     /// Those that an earlier command had begun, and that have yet to end.
     repeated: BTreeSet<Place>,
+    /// Those of the chain's workers, once that has mattered.
+    cores: Option<u64>,
 }
 
 impl<'a> Cases<'a> {
@@ -83,7 +85,10 @@ impl<'a> Cases<'a> {
         let (mut agenda, countdown) = (Agenda::default(), Countdown::new("iterations"));
         let (mut has_news, mut next_save) = (false, Instant::now());
         // A resumed command leaves the figures alone until it has caught up with them.
-        let may_save = |chain: &Chain, agenda: &Agenda| chain.has_worked() && agenda.repeated.is_empty();
+        let may_save = |cases: &Self, chain: &Chain, agenda: &Agenda| {
+            let has_figures = (0..cases.trials.len()).any(|project| cases.effort(project).is_some());
+            has_figures && chain.has_worked() && agenda.repeated.is_empty()
+        };
         let outcome = runner.as_they_come(
             |runner, task: Task<'a>| {
                 let answer = task.carry_out(runner, &scenario, terms, expansion, &countdown)?;
@@ -99,25 +104,31 @@ impl<'a> Cases<'a> {
                     return Ok(());
                 }
                 self.decide(overseer, is_clear)?;
-                self.branch()?;
+                self.branch(overseer.chain, &mut agenda.cores)?;
                 countdown.set_all(self.list(overseer.chain, &mut agenda));
                 agenda.waiting.retain(|&(_, place)| !self.start(place, room));
                 let began = Instant::now();
-                if has_news && began >= next_save && may_save(overseer.chain, &agenda) {
+                if has_news && began >= next_save && may_save(self, overseer.chain, &agenda) {
                     save(overseer, self, State::Running)?;
                     (has_news, next_save) = (false, began + began.elapsed() * PART_FOR_FIGURES);
                 }
                 Ok(())
             },
         );
-        if outcome.is_err() && may_save(&runner.chain, &agenda) {
+        if outcome.is_err() && may_save(self, &runner.chain, &agenda) {
             // Whatever stopped the work is what to tell.
             runner.oversee(|overseer| save(overseer, self, State::Stopped)).ok();
         }
         outcome
     }
 
-    fn take_in(&mut self, overseer: &mut Overseer, place: Place, answer: Answer<'a>, cpu_s: f64) -> Result<()> {
+    fn take_in(
+        &mut self,
+        overseer: &mut Overseer,
+        place: Place,
+        answer: Answer<'a>,
+        cpu_s: f64,
+    ) -> Result<()> {
         if let Place::Cordon { project, .. } | Place::Stride { case: Case::In { project, .. }, .. } = place {
             self.trials[project].cpu_s += cpu_s;
         }
@@ -131,40 +142,71 @@ impl<'a> Cases<'a> {
                 }
                 trial.areas[area].region.as_mut().expect("it has a cordon").starts.put(seed, *start);
             }
-            (Place::Stride { case, seed, .. }, Answer::Branch(branch)) => match case {
-                Case::WholeBase => self.base[seed] = *branch,
-                Case::In { project, area, is_base } => match &mut self.trials[project].areas[area] {
-                    Area { region: Some(region), .. } if is_base => region.base[seed] = *branch,
-                    Area { project, .. } => project[seed] = *branch,
-                },
-            },
+            (Place::Stride { case, seed, .. }, Answer::Branch(branch)) => {
+                self.branches_mut(case)[seed] = *branch
+            }
             _ => unreachable!("a task's answer is of its own kind"),
         }
         Ok(())
     }
 
     /// Gives each case a branch for every seed that is wanted, and that has its start.
-    fn branch(&mut self) -> Result<()> {
-        let (wholes, of_base) = (&self.starts, self.wanted_of_base().len());
-        let add = |branches: &mut Vec<Branch<'a>>, starts: &[Equilibrium], seeds: usize, named| {
-            for (seed, start) in starts.iter().enumerate().take(seeds).skip(branches.len()) {
-                branches.push(Branch::new(start, Clone::clone(&named), seed)?);
-            }
-            anyhow::Ok(())
-        };
-        add(&mut self.base, wholes, of_base, (BASE.to_owned(), None))?;
-        for trial in self.trials.iter_mut().filter(|trial| matches!(trial.stage, Stage::Iterating)) {
+    fn branch(&mut self, chain: &Chain, cores: &mut Option<u64>) -> Result<()> {
+        let mut cases = vec![(Case::WholeBase, self.wanted_of_base().len())];
+        for (project, trial) in self.trials.iter_mut().enumerate() {
             let (seeds, first) = (trial.wanted.seeds, trial.first_in_use());
-            for (area, Area { region, project }) in trial.areas.iter_mut().enumerate().skip(first) {
+            for (area, Area { region, .. }) in trial.areas.iter_mut().enumerate().skip(first) {
+                cases.push((Case::In { project, area, is_base: false }, seeds));
                 if let Some(region) = region {
-                    region.share_its_cordon(area, &wholes[..seeds.min(wholes.len())]);
-                    add(&mut region.base, &region.starts, seeds, (BASE.to_owned(), None))?;
+                    region.share_its_cordon(area, &self.starts[..seeds.min(self.starts.len())]);
+                    cases.push((Case::In { project, area, is_base: true }, seeds));
                 }
-                let starts = region.as_ref().map_or(wholes, |region| &region.starts);
-                add(project, starts, seeds, (trial.name.clone(), Some(trial.project)))?;
+            }
+        }
+        for (case, seeds) in cases {
+            for seed in self.branches(case).len()..seeds {
+                let Some(branch) = self.new_branch(chain, cores, case, seed)? else { break };
+                self.branches_mut(case).push(branch);
             }
         }
         Ok(())
+    }
+
+    fn new_branch(
+        &self,
+        chain: &Chain,
+        cores: &mut Option<u64>,
+        case: Case,
+        seed: usize,
+    ) -> Result<Option<Branch<'a>>> {
+        let (mut starts, mut named) = (&self.starts, (BASE.to_owned(), None));
+        if let Case::In { project, area, is_base } = case {
+            let trial = &self.trials[project];
+            starts = trial.areas[area].region.as_ref().map_or(starts, |region| &region.starts);
+            if !is_base {
+                named = (trial.name.clone(), Some(trial.project));
+            }
+        }
+        let needs_workers = || match case {
+            // The cluster is asked only about a region that is large enough.
+            Case::In { project, area, .. } if self.needs_workers(project, area, u32::MAX.into()) => {
+                let known = cores.map_or_else(|| chain.workers_cores(), Ok)?;
+                Ok(self.needs_workers(project, area, *cores.insert(known)))
+            }
+            _ => Ok(false),
+        };
+        starts
+            .get(seed)
+            .map(|start| Branch::new(start, named, seed, (chain, self.terms), needs_workers))
+            .transpose()
+    }
+
+    fn branches_mut(&mut self, case: Case) -> &mut Vec<Branch<'a>> {
+        let Case::In { project, area, is_base } = case else { return &mut self.base };
+        match &mut self.trials[project].areas[area] {
+            Area { region: Some(region), .. } if is_base => &mut region.base,
+            Area { project, .. } => project,
+        }
     }
 
     /// By seed, the most iterations that any project on the whole network is to have.
@@ -213,10 +255,14 @@ impl<'a> Cases<'a> {
             match &trial.stage {
                 Stage::Opening(extent) if !self.starts.is_empty() => draw(extent, trial.areas.len(), 0),
                 Stage::Iterating => {
-                    for (area, Area { region, .. }) in trial.areas.iter().enumerate().skip(trial.first_in_use()) {
+                    for (area, Area { region, .. }) in
+                        trial.areas.iter().enumerate().skip(trial.first_in_use())
+                    {
                         let Some(region) = region else { continue };
                         let seeds = 0..trial.wanted.seeds.min(self.starts.len());
-                        seeds.filter(|&it| !region.starts.has(it)).for_each(|it| draw(&region.extent, area, it));
+                        seeds
+                            .filter(|&it| !region.starts.has(it))
+                            .for_each(|it| draw(&region.extent, area, it));
                     }
                 }
                 _ => {}
@@ -227,14 +273,19 @@ impl<'a> Cases<'a> {
             }
         }
         for (case, round) in cases {
-            let is_in_use = !matches!(case, Case::In { project, area, .. } if area < self.trials[project].first_in_use());
+            let is_in_use =
+                !matches!(case, Case::In { project, area, .. } if area < self.trials[project].first_in_use());
             for (seed, branch) in self.branches(case).iter().enumerate() {
                 let done = branch.iterations().len();
                 let goal = if is_in_use { self.goal(case, seed) } else { done };
                 all += goal;
                 if done < goal {
                     let name = || branch.first_run(branch.stride(self.terms, goal));
-                    offer(Place::Stride { case, seed, done }, (round, done, branch.equilibrium.trips()), &name);
+                    offer(
+                        Place::Stride { case, seed, done },
+                        (round, done, branch.equilibrium.trips()),
+                        &name,
+                    );
                 }
             }
         }
@@ -267,7 +318,12 @@ impl<'a> Cases<'a> {
                     Stage::Opening(extent) => extent,
                     _ => &trial.areas[area].region.as_ref().expect("it has a cordon").extent,
                 };
-                Task::Cordon { extent: extent.clone(), area, project: trial.project, whole: self.starts[seed].clone() }
+                Task::Cordon {
+                    extent: extent.clone(),
+                    area,
+                    project: trial.project,
+                    whole: self.starts[seed].clone(),
+                }
             }
             Place::Stride { case, seed, .. } => {
                 let branch = &self.branches(case)[seed];
@@ -294,7 +350,8 @@ impl<'a> Task<'a> {
             Self::Seed(seed) => {
                 let (study, seed) = (&terms.study, terms.skipped_seeds + seed as u32);
                 let is_of_a_sample = expansion < study.expansion;
-                let start = Equilibrium::reseed(runner, scenario, study.rule, &study.history, seed, is_of_a_sample)?;
+                let start =
+                    Equilibrium::reseed(runner, scenario, study.rule, &study.history, seed, is_of_a_sample)?;
                 Answer::Start(start.with_overtime(OVERTIME_MS)?.into())
             }
             Self::Cordon { extent, area, project, whole } => {
@@ -302,10 +359,23 @@ impl<'a> Task<'a> {
             }
             Self::Stride { mut branch, stride, is_of_first_round } => {
                 // Only at the start is that a reason to give up all the work.
-                let late = |it: anyhow::Error| if it.is::<CutOff>() && !is_of_first_round { anyhow!("{it:#}") } else { it };
+                let late = |it: anyhow::Error| {
+                    if it.is::<CutOff>() && !is_of_first_round { anyhow!("{it:#}") } else { it }
+                };
                 let examination = branch.go_on(runner, stride, expansion, countdown).map_err(late)?;
+                if branch.equilibrium.cordon().is_some() {
+                    let own = branch.iterations().iter().rev().take(stride.iterations).rev();
+                    let runs = own.flat_map(|it| [&it.loading, &it.replanning, it.next_plans()]);
+                    let examined = serde_json::to_string(&examination)?;
+                    runner.count_as(runs.map(|run| run.digest.clone()).chain([examined]));
+                }
                 if let Some(examination) = examination {
-                    branch.note_findings(runner, examination, expansion, terms.clones_by_chance().is_some())?;
+                    branch.note_findings(
+                        runner,
+                        examination,
+                        expansion,
+                        terms.clones_by_chance().is_some(),
+                    )?;
                 }
                 Answer::Branch(branch)
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use tidewarp::note;
+use tidewarp::{Chain, note};
 use tidewarp_assign::{Changes, CutOff, Equilibrium, Examination, FinishedRun, Iteration, Runner, Stride};
 
 use crate::project::Project;
@@ -56,15 +56,29 @@ pub struct Findings {
 }
 
 impl<'a> Branch<'a> {
-    /// `name` is for its runs, and `seed` counts from 0.
-    pub fn new(start: &Equilibrium, (name, project): (String, Option<&'a Project>), seed: usize) -> Result<Self> {
+    /// `name` is for its runs, and `seed` counts from 0. In a region it goes by stretches, unless it `needs_workers` and
+    /// has had none, or an earlier command has given it ordinary runs.
+    pub fn new(
+        start: &Equilibrium,
+        (name, project): (String, Option<&'a Project>),
+        seed: usize,
+        (chain, terms): (&Chain, &Terms),
+        needs_workers: impl FnOnce() -> Result<bool>,
+    ) -> Result<Self> {
         let equilibrium = start.branch_within(&name, project.map_or(&Changes::new(), |it| &it.changes))?;
         let label = format!("{}, seed {}", project.map_or(&name, |it| &it.name), seed + 1);
-        let pace = match start.cordon() {
-            Some(_) => Pace::ByStretches,
-            None => Pace::ByRuns(Some(start.clone().into())),
-        };
-        Ok(Self { name, project, label, is_first: seed == 0, equilibrium, findings: BTreeMap::new(), pace })
+        let (is_first, findings) = (seed == 0, BTreeMap::new());
+        let branch = Self { name, project, label, is_first, equilibrium, findings, pace: Pace::ByStretches };
+        let first_stretch = branch.first_run(branch.stride(terms, terms.first_effort().iterations));
+        let takes_runs = start.cordon().is_none()
+            || chain.has_chosen(&branch.equilibrium.diversions_name())
+            // A stretch keeps only its last iteration.
+            || !chain.has_chosen(&first_stretch) && (terms.keeps_iterations || needs_workers()?);
+        Ok(if takes_runs {
+            Self { pace: Pace::ByRuns(Some(start.clone().into())), ..branch }
+        } else {
+            branch
+        })
     }
 
     /// Roughly the memory that each of its strides takes, if it is one run on one core.
@@ -87,7 +101,8 @@ impl<'a> Branch<'a> {
     /// How far it goes next, if it is to have `goal` iterations in the end.
     pub fn stride(&self, terms: &Terms, goal: usize) -> Stride {
         let done = self.iterations().len();
-        let mut end = if done < FIRST_STEP { FIRST_STEP } else { (done + 1).next_multiple_of(STEP) }.min(goal);
+        let mut end =
+            if done < FIRST_STEP { FIRST_STEP } else { (done + 1).next_multiple_of(STEP) }.min(goal);
         if let Some(links) =
             self.equilibrium.cordon().and_then(|run| run.total("links").ok()).filter(|_| done > 0)
         {
@@ -134,7 +149,8 @@ impl<'a> Branch<'a> {
         };
         let done = search.own_iterations().len();
         if let Pace::ByStretches = self.pace {
-            let (before, is_own) = (search.stretch().cloned(), !runner.has_finished(&search.stretch_name(stride)));
+            let (before, is_own) =
+                (search.stretch().cloned(), !runner.has_finished(&search.stretch_name(stride)));
             let examination = search.stride(runner, stride).map_err(naming)?;
             (1..).zip(search.own_iterations()).skip(done).for_each(|(number, it)| tell(number, it, is_own));
             return runner.discard(&before).map(|()| examination);
@@ -147,7 +163,8 @@ impl<'a> Branch<'a> {
             }
         }
         let mut spent = Vec::new();
-        let examination = stride.examines.then(|| search.examine(runner, |run| spent.push(run))).transpose()?;
+        let examination =
+            stride.examines.then(|| search.examine(runner, |run| spent.push(run))).transpose()?;
         runner.discard(&spent).map(|()| examination)
     }
 

@@ -29,6 +29,7 @@ pub struct Cases<'a> {
     /// The real vehicles that each simulated one stands for.
     pub expansion: f64,
     pub classes: Vec<Class>,
+    pub intersections: u32,
     /// That of the whole network, by seed.
     pub base: Vec<Branch<'a>>,
     pub trials: Vec<Trial<'a>>,
@@ -79,14 +80,16 @@ impl<'a> Cases<'a> {
         for run in terms.study.history.last().iter().flat_map(|last| [&last.plans, &last.loading]) {
             runner.chain.adopt(&Folder::at(&terms.study_folder), &run.id)?;
         }
+        let roads = roads_of(&scenario)?;
         let mut cases = Self {
             terms,
             expansion: Provenance::of(&scenario)?.expansion(),
-            classes: roads_of(&scenario)?.rules.classes,
+            classes: roads.rules.classes,
+            intersections: roads.intersections,
             base: Vec::new(),
             trials: Vec::new(),
             starts: BySeed::none(),
-unweighed: BTreeSet::new(),
+            unweighed: BTreeSet::new(),
         };
         for (place, &(ref name, project)) in projects.iter().enumerate() {
             // A region is drawn round the trips that the study has.

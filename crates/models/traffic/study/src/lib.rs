@@ -26,6 +26,7 @@ mod mending;
 mod names;
 mod outputs;
 mod own_scenario;
+mod pace;
 mod page;
 mod project;
 mod ranking;

@@ -43,10 +43,14 @@ impl<'a> Count<'a> {
         loading.overrides.extend(crate::calibration::counting_keys(bin_ms));
         let name = format!("{}-{purpose}", self.search.next_names()[0]);
         let counted = self.search.run(runner, &name, loading, &[self.plans])?;
-        runner.table_of(&counted, &link_stats_table())?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
-            let &[end, _, link, volume, mean_travel_ms, ..] = row else { unreachable!() };
-            visit(Bin { link: link as u32, end, volume: volume as f64, mean_travel_ms });
-        });
+        runner.table_of(&counted, &link_stats_table())?.read(
+            &link_stats_table(),
+            EarlierRun::ALL_ROWS,
+            |row| {
+                let &[end, _, link, volume, mean_travel_ms, ..] = row else { unreachable!() };
+                visit(Bin { link: link as u32, end, volume: volume as f64, mean_travel_ms });
+            },
+        );
         runner.discard([&counted])
     }
 }

@@ -83,7 +83,8 @@ impl Region<'_> {
     pub fn share_its_cordon(&mut self, area: usize, wholes: &[Equilibrium]) {
         for (seed, whole) in wholes.iter().enumerate() {
             if !self.starts.has(seed)
-                && let Some(same) = whole.within_that_of(&self.extent.name(area), [&wholes[0], &self.starts[0]])
+                && let Some(same) =
+                    whole.within_that_of(&self.extent.name(area), [&wholes[0], &self.starts[0]])
             {
                 self.starts.put(seed, same);
             }
@@ -111,7 +112,8 @@ impl<'a> Area<'a> {
 
     /// Lets go of its runs.
     pub fn discard(&self, overseer: &mut Overseer) -> Result<()> {
-        overseer.discard(self.branches().flat_map(|it| last_runs(&it.equilibrium, false)).chain(self.cordons()))
+        overseer
+            .discard(self.branches().flat_map(|it| last_runs(&it.equilibrium, false)).chain(self.cordons()))
     }
 }
 

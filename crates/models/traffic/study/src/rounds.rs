@@ -167,7 +167,13 @@ impl<'a> Cases<'a> {
         self.begin_round(overseer, project, effort, self.work_again(project))
     }
 
-    fn begin_round(&mut self, overseer: &mut Overseer, project: usize, effort: Effort, work: f64) -> Result<()> {
+    fn begin_round(
+        &mut self,
+        overseer: &mut Overseer,
+        project: usize,
+        effort: Effort,
+        work: f64,
+    ) -> Result<()> {
         let trial = &mut self.trials[project];
         let links = trial.areas[effort.area].region.as_ref().map_or(self.terms.links(), Region::links);
         // Whatever was doubled, its longest line of new runs has as many iterations as it had before.

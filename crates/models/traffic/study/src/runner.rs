@@ -127,7 +127,11 @@ impl<'a> ChainRunner<'a> {
                     by_place.insert(P::clone(&place), digests);
                     answers.push((place, answer));
                 }
-                direct(&mut Overseer { chain, keeps_iterations, digest: &|| digest(&by_place) }, answers, room)
+                direct(
+                    &mut Overseer { chain, keeps_iterations, digest: &|| digest(&by_place) },
+                    answers,
+                    room,
+                )
             },
         );
         self.digest = digest(&by_place);
@@ -161,6 +165,11 @@ impl SideRunner<'_, '_, '_, '_> {
     ) -> Result<(Vec<String>, R)> {
         let mut runner = SideRunner { side, keeps_iterations, digests: Vec::new(), cpu_s: 0.0 };
         work(&mut runner).map(|answer| (runner.digests, answer))
+    }
+
+    /// Lets these stand in the digest for the runs so far, where other runs could have come to the same.
+    pub fn count_as(&mut self, digests: impl Iterator<Item = String>) {
+        self.digests = digests.collect();
     }
 
     /// As [`ChainRunner::run_into`].

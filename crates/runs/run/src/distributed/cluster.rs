@@ -35,7 +35,9 @@ fn with_few(settings: Settings, workers: u32) -> Settings {
     let runs_at_once = settings.runs_at_once.or(Some(Settings::ONE_FOR_EACH_CORE));
     match settings.workers.or(settings.machines) {
         Some(_) => Settings { runs_at_once, ..settings },
-        None => Settings { workers: Some(workers), machines: Some(workers.div_ceil(2)), runs_at_once, ..settings },
+        None => {
+            Settings { workers: Some(workers), machines: Some(workers.div_ceil(2)), runs_at_once, ..settings }
+        }
     }
 }
 
@@ -141,6 +143,14 @@ impl Cluster {
         self.run_errand(errand, interrupt).unwrap_or(false)
     }
 
+    /// About how many its workers have between them.
+    pub fn cores(&self, interrupt: &Interrupt) -> anyhow::Result<u64> {
+        match self.local {
+            Some(_) => Ok(self.job.settings.workers.map_or(*crate::CORES as u64, u64::from)),
+            None => Ok(self.run_errand(self.agents.agent(), interrupt).map_err(from_client)?.cluster_cores),
+        }
+    }
+
     /// Leaves finished runs to the agents' `--keep`, unless they are gone already.
     pub fn release(&self, ids: Vec<RunId>, interrupt: &Interrupt) -> Result<(), Error> {
         let release = |id| async move {
@@ -206,7 +216,9 @@ impl Cluster {
             let watch = Watch::start(&run).await?;
             watch.end().await?;
             let (mut parts, mut row) = (Vec::new(), 0);
-            for part in watch.manifest().parts.get(table).into_iter().flatten().filter(|it| it.digest.rows > 0) {
+            for part in
+                watch.manifest().parts.get(table).into_iter().flatten().filter(|it| it.digest.rows > 0)
+            {
                 parts.push(watch.fetch(table, row).await?.bytes);
                 row += part.digest.rows;
             }

@@ -3,8 +3,8 @@
 //! A pool with a thread for each core would take them from the runs that cannot, and those are the ones that all wait for.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{LazyLock, Mutex, PoisonError};
 use std::thread::Scope;
 

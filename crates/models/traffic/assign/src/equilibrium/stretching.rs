@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::{EarlierRun, Scenario, Table};
 
 use super::{CutOff, Equilibrium, Runner, with};
-use crate::iteration::FinishedRun;
+use crate::iteration::{FinishedRun, Iteration};
 use crate::strain::strain_table;
 use crate::stretch::Account;
 
@@ -53,7 +53,8 @@ impl Equilibrium {
             return Err(CutOff(account.plans.total("cut_off")?).into());
         }
         self.region.as_mut().context("only a region has stretches")?.stretch = Some(stretch.clone());
-        self.iterations.extend(account.iterations);
+        let exactly = |(iteration, bits)| Iteration { gap: f64::from_bits(bits), ..iteration };
+        self.iterations.extend(account.iterations.into_iter().zip(account.gaps).map(exactly));
         self.iterations.last_mut().context("a stride has no iteration")?.plans.id = stretch.id;
         self.plans = account.plans;
         Ok(account.examination)
@@ -67,6 +68,11 @@ impl Equilibrium {
             self.iterations.len() + 1,
             self.iterations.len() + stride.iterations
         )
+    }
+
+    /// That of the run which moves a branch's trips off the routes that it closes.
+    pub fn diversions_name(&self) -> String {
+        format!("{}diversions", self.prefix)
     }
 
     /// The run that holds what its next stretch will read.
@@ -126,9 +132,14 @@ impl Equilibrium {
     ) -> Result<Account> {
         if self.stretch().is_none() {
             let last = self.iterations.last().context("there is no iteration to branch from")?;
-            self.plans = self.replan(runner, &format!("{}diversions", self.prefix), &last.loading, 0)?;
+            self.plans = self.replan(runner, &self.diversions_name(), &last.loading, 0)?;
             if self.plans.total("cut_off")? > 0 {
-                return Ok(Account { iterations: Vec::new(), plans: self.plans.clone(), examination: None });
+                return Ok(Account {
+                    iterations: Vec::new(),
+                    gaps: Vec::new(),
+                    plans: self.plans.clone(),
+                    examination: None,
+                });
             }
         }
         for later in (0..count).rev() {
@@ -139,6 +150,7 @@ impl Equilibrium {
         let examination = examines.then(|| self.examine(runner, drop)).transpose()?;
         let mut iterations = self.iterations.split_off(self.iterations.len() - count);
         iterations.iter_mut().take(1).flat_map(|first| &mut first.planned).for_each(|run| run.id.clear());
-        Ok(Account { iterations, plans: self.plans.clone(), examination })
+        let gaps = iterations.iter().map(|it| it.gap.to_bits()).collect();
+        Ok(Account { iterations, gaps, plans: self.plans.clone(), examination })
     }
 }

@@ -1,14 +1,14 @@
-//! Carries out the runs within a stretch, one after another, by the sequential engine.
+//! Carries out the runs within a stretch, one after another.
 
 use std::marker::PhantomData;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use fixedbitset::FixedBitSet;
-use tidewarp_model::{EarlierRun, EarlierRuns, LpSet, Model, Scenario, Table};
+use tidewarp_model::{EarlierRun, EarlierRuns, LpSet, Model, ModelSpec, Scenario, Table};
 use tidewarp_rows::{RowDigest, digest_without_asides};
-use tidewarp_sequential::{Oracle, Sequential};
 
+use super::on_kernel;
 use super::store::{Rows, Store};
 use crate::plans::Plans;
 use crate::roads::{BaseNetwork, Roads};
@@ -40,28 +40,27 @@ impl<N: BaseNetwork> InnerRunner<N> {
         Self { store, starters, network: PhantomData }
     }
 
-    fn run_as<M: Model>(
-        &self,
-        name: &str,
-        scenario: &Scenario,
-        starters: Option<&FixedBitSet>,
-    ) -> Result<FinishedRun> {
+    fn plan<M: Model>(&self, name: &str, scenario: &Scenario) -> Result<FinishedRun> {
         let model = M::from_scenario(scenario)?;
+        let (outcome, rows) = tidewarp_sequential::run(&model)?;
+        Ok(self.keep(name, model.spec(), (outcome.totals, rows)))
+    }
+
+    fn load(&self, name: &str, scenario: &Scenario) -> Result<FinishedRun> {
+        let (model, starters) = (ChoosingLoading::<N>::from_scenario(scenario)?, self.starters.as_ref());
         let starts = |lps: &LpSet| starters.is_none_or(|it| lps.iter().any(|lp| it.contains(lp as usize)));
-        let (spec, mut run) = (model.spec(), Oracle::with_dormant_tiles(&model, |lps| !starts(lps))?);
-        while run.advance(u64::MAX)? {}
-        let totals =
-            spec.totals.into_iter().map(|total| total.name).zip(run.outcome().totals.clone()).collect();
-        let tables = spec
-            .tables
-            .iter()
-            .zip(run.rows())
-            .map(|(table, words)| Rows::new(table.clone(), std::mem::take(words)));
-        let tables = Vec::from_iter(tables);
+        Ok(self.keep(name, model.spec(), on_kernel::run(model, |lps| !starts(lps))?))
+    }
+
+    fn keep(&self, name: &str, spec: ModelSpec, (totals, rows): (Vec<u64>, Vec<Vec<u64>>)) -> FinishedRun {
+        let totals = spec.totals.into_iter().map(|total| total.name).zip(totals).collect();
+        let tables = Vec::from_iter(
+            spec.tables.iter().zip(rows).map(|(table, words)| Rows::new(table.clone(), words)),
+        );
         let digests = Vec::from_iter(tables.iter().map(|it| RowDigest::of_rows(it.table.width(), &it.words)));
         self.store.add(name.into(), tables.into());
         let digest = format!("{:016x}", digest_without_asides(&spec.tables, &digests));
-        Ok(FinishedRun { id: name.into(), digest, totals })
+        FinishedRun { id: name.into(), digest, totals }
     }
 }
 
@@ -69,13 +68,13 @@ impl<N: BaseNetwork> Runner for InnerRunner<N> {
     fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> Result<FinishedRun> {
         let scenario = &Scenario { earlier_runs: EarlierRuns(Some(self.store.clone())), ..scenario };
         if Strain::<N>::accepts(scenario) {
-            self.run_as::<Strain<N>>(name, scenario, None)
+            self.plan::<Strain<N>>(name, scenario)
         } else if Replanning::<N>::accepts(scenario) {
-            self.run_as::<Replanning<N>>(name, scenario, None)
+            self.plan::<Replanning<N>>(name, scenario)
         } else if Admission::<N>::accepts(scenario) {
-            self.run_as::<Admission<N>>(name, scenario, None)
+            self.plan::<Admission<N>>(name, scenario)
         } else if ChoosingLoading::<N>::accepts(scenario) {
-            self.run_as::<ChoosingLoading<N>>(name, scenario, self.starters.as_ref())
+            self.load(name, scenario)
         } else {
             bail!("{name} is no run of an iteration")
         }

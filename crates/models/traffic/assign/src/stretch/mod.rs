@@ -5,6 +5,7 @@
 
 mod bytes_table;
 mod inner;
+mod on_kernel;
 mod store;
 
 use std::sync::{Arc, OnceLock};
@@ -31,6 +32,8 @@ const ACCOUNT: &str = "account";
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Account {
     pub iterations: Vec<Iteration>,
+    /// The bits of their gaps, since JSON may change a float's last digit.
+    pub gaps: Vec<u64>,
     /// What the next loading will drive. If those leave trips with no way, there are no iterations.
     pub plans: FinishedRun,
     pub examination: Option<Examination>,

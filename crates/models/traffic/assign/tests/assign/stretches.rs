@@ -65,11 +65,7 @@ fn stretches_give_the_rows_of_ordinary_runs() {
         );
         let found = search.stride(&mut memory, Stride { iterations: 3, left: 0, examines: true }).unwrap();
         let [own, right] = [&search, &plain].map(|it| without_ids(it.own_iterations()));
-        for (own, right) in own.iter().zip(&right) {
-            // JSON may change a float's last digit.
-            assert!((own.gap - right.gap).abs() < 1e-15, "draw {draw}");
-            assert_eq!(Iteration { gap: right.gap, ..own.clone() }, *right, "draw {draw}");
-        }
+        assert_eq!(own, right, "draw {draw}");
         assert_eq!((own.len(), found.as_ref()), (4, Some(&expected)), "draw {draw}");
         assert!(last_plans(&memory, &search) == last_plans(&plainly, &plain), "draw {draw}");
         forks += u64::from(expected.tipped_ms.is_some());

@@ -46,7 +46,9 @@ impl Ranking {
         let named = Vec::from_iter((1..).map(|number| format!("project-{number}")).zip(&self.projects));
         let mut cases = Cases::new(&mut runner, &self.terms, &named)?;
         let is_clear = |figures: &[Option<Figure>], project| Order::of(self, figures).is_clear(project);
-        let save = |overseer: &mut Overseer, cases: &Cases, state| outputs::save(self, overseer, cases, state).map(drop);
+        let save = |overseer: &mut Overseer, cases: &Cases, state| {
+            outputs::save(self, overseer, cases, state).map(drop)
+        };
         if let Err(error) = cases.judge(&mut runner, &is_clear, save) {
             return runner.fail_at_start(error);
         }
@@ -57,6 +59,8 @@ impl Ranking {
             travel::record(self, &mut runner, &cases)?;
         }
         cases.discard(&mut runner, &[])?;
-        runner.oversee(|overseer| outputs::save(self, overseer, &cases, State::Finished))?.finish(runner.chain)
+        runner
+            .oversee(|overseer| outputs::save(self, overseer, &cases, State::Finished))?
+            .finish(runner.chain)
     }
 }

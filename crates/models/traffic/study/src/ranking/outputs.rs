@@ -183,8 +183,12 @@ impl RankingRecord {
     /// For the terminal. Its later lines are indented.
     pub fn table(&self) -> String {
         let line = |Ranked { project, rank, settled, hours_per_cost, verdict, .. }: &Ranked| {
-            let Verdict { vehicle_hours_saved: Interval { mean, low, high }, effect, iterations, .. } =
-                verdict.as_ref()?;
+            let Some(Verdict {
+                vehicle_hours_saved: Interval { mean, low, high }, effect, iterations, ..
+            }) = verdict
+            else {
+                return format!("\n  {rank:4} {:67}  {project} (no figure yet)", "");
+            };
             let remark = match effect {
                 Effect::Unknown => " (no verdict)",
                 _ if !settled => " (not settled)",
@@ -197,11 +201,11 @@ impl RankingRecord {
             });
             let per_cost = per_cost.unwrap_or_default();
             let spent = self.core_hours.get(project).map(|hours| format!("{hours:.2}")).unwrap_or_default();
-            Some(format!(
+            format!(
                 "\n  {rank:4} {mean:12.1} {low:10.1} {high:10.1} {per_cost:>10} {iterations:10} {spent:>10}  {project}{remark}"
-            ))
+            )
         };
-        let lines = String::from_iter(self.projects.iter().filter_map(line));
+        let lines = String::from_iter(self.projects.iter().map(line));
         format!("rank  hours saved        low       high hours/cost iterations core-hours  project{lines}")
     }
 
