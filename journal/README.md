@@ -155,6 +155,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
 | [lost-inputs](lost-inputs.md) | What does a study do when an input is lost? |
 | [stretches](stretches.md) | How does a region iterate without laying out the whole network three times an iteration? |
+| [own-pace](own-pace.md) | How do projects go on without waiting for each other, and still give one result? |
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |

@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use tidewarp::{Chain, Room, Scenario, Share, Time};
-use tidewarp_assign::{CutOff, Equilibrium, Stride};
+use tidewarp_assign::{Changes, CutOff, Equilibrium, FinishedRun, Stride};
 
-use crate::branch::Branch;
+use crate::branch::{Branch, Roads};
 use crate::cases::{BASE, Cases, Stage};
 use crate::project::Project;
 use crate::regions::{Area, Extent, Region};
@@ -30,8 +30,18 @@ const WORKERS: [u64; 2] = [2, 20];
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
     Seed(usize),
-    Cordon { project: usize, area: usize, seed: usize },
-    Stride { case: Case, seed: usize, done: usize },
+    /// Of a project's roads, or of the base's.
+    Hierarchy(Option<usize>),
+    Cordon {
+        project: usize,
+        area: usize,
+        seed: usize,
+    },
+    Stride {
+        case: Case,
+        seed: usize,
+        done: usize,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,12 +52,14 @@ enum Case {
 
 enum Task<'a> {
     Seed(usize),
+    Hierarchy(Roads<'a>, Box<Equilibrium>),
     Cordon { extent: Extent, area: usize, project: &'a Project, whole: Equilibrium },
     Stride { branch: Box<Branch<'a>>, stride: Stride, is_of_first_round: bool },
 }
 
 enum Answer<'a> {
     Start(Box<Equilibrium>),
+    Hierarchy(FinishedRun),
     Branch(Box<Branch<'a>>),
 }
 
@@ -129,11 +141,15 @@ impl<'a> Cases<'a> {
         answer: Answer<'a>,
         cpu_s: f64,
     ) -> Result<()> {
-        if let Place::Cordon { project, .. } | Place::Stride { case: Case::In { project, .. }, .. } = place {
+        if let Place::Hierarchy(Some(project))
+        | Place::Cordon { project, .. }
+        | Place::Stride { case: Case::In { project, .. }, .. } = place
+        {
             self.trials[project].cpu_s += cpu_s;
         }
         match (place, answer) {
             (Place::Seed(seed), Answer::Start(start)) => self.starts.put(seed, *start),
+            (Place::Hierarchy(of), Answer::Hierarchy(run)) => _ = self.hierarchies.insert(of, run),
             (Place::Cordon { project, area, seed }, Answer::Start(start)) => {
                 let trial = &mut self.trials[project];
                 if let Stage::Opening(extent) = &trial.stage {
@@ -179,13 +195,14 @@ impl<'a> Cases<'a> {
         case: Case,
         seed: usize,
     ) -> Result<Option<Branch<'a>>> {
-        let (mut starts, mut named) = (&self.starts, (BASE.to_owned(), None));
+        let (mut starts, mut of) = (&self.starts, None);
         if let Case::In { project, area, is_base } = case {
-            let trial = &self.trials[project];
-            starts = trial.areas[area].region.as_ref().map_or(starts, |region| &region.starts);
-            if !is_base {
-                named = (trial.name.clone(), Some(trial.project));
-            }
+            starts = self.trials[project].areas[area].region.as_ref().map_or(starts, |region| &region.starts);
+            of = (!is_base).then_some(project);
+        }
+        let roads = self.roads(of);
+        if self.wants_hierarchies() && roads.hierarchy.is_none() {
+            return Ok(None);
         }
         let needs_workers = || match case {
             // The cluster is asked only about a region that is large enough.
@@ -197,8 +214,22 @@ impl<'a> Cases<'a> {
         };
         starts
             .get(seed)
-            .map(|start| Branch::new(start, named, seed, (chain, self.terms), needs_workers))
+            .map(|start| Branch::new(start, roads, seed, (chain, self.terms), needs_workers))
             .transpose()
+    }
+
+    fn wants_hierarchies(&self) -> bool {
+        self.starts.first().is_some_and(Equilibrium::is_large)
+    }
+
+    /// Those of a project, or of the base.
+    fn roads(&self, of: Option<usize>) -> Roads<'a> {
+        let trial = of.map(|project| &self.trials[project]);
+        Roads {
+            name: trial.map_or(BASE, |it| &it.name).into(),
+            project: trial.map(|it| it.project),
+            hierarchy: self.hierarchies.get(&of).cloned(),
+        }
     }
 
     fn branches_mut(&mut self, case: Case) -> &mut Vec<Branch<'a>> {
@@ -244,6 +275,9 @@ impl<'a> Cases<'a> {
         for seed in 0..self.trials.iter().map(|trial| trial.wanted.seeds).max().unwrap_or(0) {
             let name = || Equilibrium::reseeding_name(self.terms.skipped_seeds + seed as u32);
             offer(Place::Seed(seed), (0, 0, u64::MAX), &name);
+        }
+        for of in (0..self.trials.len()).map(Some).chain([None]).filter(|_| self.wants_hierarchies()) {
+            offer(Place::Hierarchy(of), (0, 0, u64::MAX), &|| hierarchy_name(&self.roads(of)));
         }
         let (mut cases, mut all) = (vec![(Case::WholeBase, 0)], 0);
         for (project, trial) in self.trials.iter().enumerate() {
@@ -299,7 +333,7 @@ impl<'a> Cases<'a> {
             None => Share::Even,
         };
         let share = match place {
-            Place::Seed(_) | Place::Cordon { .. } => on_workers(self.terms.study.trips),
+            Place::Seed(_) | Place::Hierarchy(_) | Place::Cordon { .. } => on_workers(self.terms.study.trips),
             Place::Stride { case, seed, .. } => {
                 let branch = &self.branches(case)[seed];
                 let alone = branch.stretch_bytes().map(|bytes| Share::OneCore { bytes });
@@ -312,6 +346,7 @@ impl<'a> Cases<'a> {
     fn task(&self, place: Place) -> Task<'a> {
         match place {
             Place::Seed(seed) => Task::Seed(seed),
+            Place::Hierarchy(of) => Task::Hierarchy(self.roads(of), self.starts[0].clone().into()),
             Place::Cordon { project, area, seed } => {
                 let trial = &self.trials[project];
                 let extent = match &trial.stage {
@@ -337,6 +372,10 @@ impl<'a> Cases<'a> {
     }
 }
 
+fn hierarchy_name(roads: &Roads) -> String {
+    format!("{}-hierarchy", roads.name)
+}
+
 impl<'a> Task<'a> {
     fn carry_out(
         self,
@@ -353,6 +392,14 @@ impl<'a> Task<'a> {
                 let start =
                     Equilibrium::reseed(runner, scenario, study.rule, &study.history, seed, is_of_a_sample)?;
                 Answer::Start(start.with_overtime(OVERTIME_MS)?.into())
+            }
+            Self::Hierarchy(roads, whole) => {
+                let (name, nothing) = (hierarchy_name(&roads), Changes::new());
+                Answer::Hierarchy(whole.contract(
+                    runner,
+                    &name,
+                    roads.project.map_or(&nothing, |it| &it.changes),
+                )?)
             }
             Self::Cordon { extent, area, project, whole } => {
                 Answer::Start(extent.draw(runner, area, project, &whole)?.into())

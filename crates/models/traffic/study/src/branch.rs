@@ -35,6 +35,14 @@ pub struct Branch<'a> {
     pace: Pace,
 }
 
+/// The base's, or a project's.
+pub struct Roads<'a> {
+    /// For its runs.
+    pub name: String,
+    pub project: Option<&'a Project>,
+    pub hierarchy: Option<FinishedRun>,
+}
+
 /// How a branch is iterated.
 #[derive(Clone)]
 enum Pace {
@@ -56,16 +64,18 @@ pub struct Findings {
 }
 
 impl<'a> Branch<'a> {
-    /// `name` is for its runs, and `seed` counts from 0. In a region it goes by stretches, unless it `needs_workers` and
+    /// `seed` counts from 0. In a region it goes by stretches, unless it `needs_workers` and
     /// has had none, or an earlier command has given it ordinary runs.
     pub fn new(
         start: &Equilibrium,
-        (name, project): (String, Option<&'a Project>),
+        Roads { name, project, hierarchy }: Roads<'a>,
         seed: usize,
         (chain, terms): (&Chain, &Terms),
         needs_workers: impl FnOnce() -> Result<bool>,
     ) -> Result<Self> {
-        let equilibrium = start.branch_within(&name, project.map_or(&Changes::new(), |it| &it.changes))?;
+        let equilibrium = start
+            .branch_within(&name, project.map_or(&Changes::new(), |it| &it.changes))?
+            .with_hierarchy(hierarchy);
         let label = format!("{}, seed {}", project.map_or(&name, |it| &it.name), seed + 1);
         let (is_first, findings) = (seed == 0, BTreeMap::new());
         let branch = Self { name, project, label, is_first, equilibrium, findings, pace: Pace::ByStretches };
@@ -132,12 +142,16 @@ impl<'a> Branch<'a> {
         if let Pace::ByRuns(start) = &mut self.pace
             && let Some(start) = start.take()
         {
-            let nothing = Changes::new();
+            let (nothing, hierarchy) = (Changes::new(), self.equilibrium.hierarchy().cloned());
             let changes = self.project.map_or(&nothing, |it| &it.changes);
             let connects = self.project.is_some_and(|it| it.connected_trips > 0);
             let connected = connects.then(|| start.connect(runner, &self.name, changes)).transpose()?;
-            self.equilibrium =
-                connected.as_ref().unwrap_or(&start).branch(runner, &self.name, changes).map_err(naming)?;
+            self.equilibrium = connected
+                .as_ref()
+                .unwrap_or(&start)
+                .branch(runner, &self.name, changes)
+                .map_err(naming)?
+                .with_hierarchy(hierarchy);
             runner.discard(connected.iter().map(Equilibrium::plans))?;
         }
         let (label, search) = (&self.label, &mut self.equilibrium);

@@ -4,11 +4,11 @@
 //! same draws, and only the difference is reported. No case depends on another, so one base serves every project on the
 //! whole network. In a large network each project has regions instead, with bases of their own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use tidewarp::Folder;
-use tidewarp_assign::Equilibrium;
+use tidewarp_assign::{Equilibrium, FinishedRun};
 use tidewarp_import::Provenance;
 use tidewarp_traffic::rules::Class;
 
@@ -35,6 +35,8 @@ pub struct Cases<'a> {
     pub trials: Vec<Trial<'a>>,
     /// All trips under each seed, before any iteration.
     pub starts: BySeed<Equilibrium>,
+    /// In a large network, that of each project's roads, and under `None` that of the base's.
+    pub hierarchies: BTreeMap<Option<usize>, FinishedRun>,
     /// The moments by the projects' clocks at which those that rest have yet to be weighed against the others.
     pub unweighed: BTreeSet<u64>,
 }
@@ -89,6 +91,7 @@ impl<'a> Cases<'a> {
             base: Vec::new(),
             trials: Vec::new(),
             starts: BySeed::none(),
+            hierarchies: BTreeMap::new(),
             unweighed: BTreeSet::new(),
         };
         for (place, &(ref name, project)) in projects.iter().enumerate() {
@@ -138,7 +141,7 @@ impl<'a> Cases<'a> {
             runner.discard(last_runs(equilibrium, spared.iter().any(|&it| std::ptr::eq(it, equilibrium))))?;
         }
         runner.discard(areas().flat_map(Area::cordons))?;
-        runner.discard(self.starts.iter().map(Equilibrium::plans))
+        runner.discard(self.starts.iter().map(Equilibrium::plans).chain(self.hierarchies.values()))
     }
 }
 

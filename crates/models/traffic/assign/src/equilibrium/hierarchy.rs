@@ -4,7 +4,8 @@ use anyhow::Result;
 use tidewarp_model::Scenario;
 use tidewarp_traffic::{City, Network};
 
-use super::{Equilibrium, LARGE, Runner, first_plans, with};
+use super::{Equilibrium, LARGE, Runner, first_plans, project_key, with};
+use crate::changes::Changes;
 use crate::iteration::FinishedRun;
 
 /// Contracts the roads for the run of this name to read, unless an earlier release has made that without.
@@ -35,7 +36,17 @@ impl Equilibrium {
         self.hierarchy.as_ref()
     }
 
-    /// Gives a large study one before the replanning of this name. The cases of a comparison search too little to repay their own.
+    /// Contracts the roads as these changes leave them, for all the branches that have those.
+    pub fn contract(&self, runner: &mut dyn Runner, name: &str, changes: &Changes) -> Result<FinishedRun> {
+        runner.run(name, with(&self.scenario, [project_key(changes)?, "hierarchy={}".into()]), &[])
+    }
+
+    /// For a branch, with what [`Self::contract`] has made of its roads.
+    pub fn with_hierarchy(self, hierarchy: Option<FinishedRun>) -> Self {
+        Self { hierarchy, ..self }
+    }
+
+    /// Gives a large study one before the replanning of this name.
     pub(super) fn contract_if_worthwhile(&mut self, runner: &mut dyn Runner, replanning: &str) -> Result<()> {
         if self.hierarchy.is_none() && self.trips > LARGE && self.inherited == 0 {
             self.hierarchy = contract_for(runner, &self.scenario, replanning)?;

@@ -1,0 +1,35 @@
+# How do projects go on without waiting for each other?
+
+## The problem
+
+Ten projects on the main job's city kept 100 machines 7% busy. All cases went a few iterations at a time, so all waited for the stretches of one downtown region, which had a core each.
+Larger regions were drawn one after another. Each case also had a run for its diversions, and each stretch a run that copied its account: 200 runs before the first iteration.
+
+## When a project goes on
+
+Whether a project needs more work depends on the others' intervals. The answer must not depend on which of those are ready.
+
+| option | why, or why not |
+|---|---|
+| Use whatever figures there are | The digest would follow the machines. Not built |
+| Keep a barrier, but only for that decision | Every project's doubling would wait for the largest region. Not built |
+| Go on regardless, and drop what proves needless | It spends up to three times the first round on nothing. Not built |
+| **A clock for each project, which counts links driven** | Chosen. A project sees the figures that others had by its own time, as in a conservative simulation. It waits only for those that had less to do, and wakes if a later figure meets its own |
+
+A larger reach, and more iterations for a case that has not settled, depend on no other project, so they wait for nothing.
+
+## The runs
+
+- The chain has one way to go side by side, `as_they_come`. Its caller starts tasks as others end, and gives each a place. The record and the digest take the runs by those places.
+- The queue gives an ordinary run an allotment of free machines, and a run of one core counts as having them all. So a cordon would have waited for every stretch, and held up all behind it. Such runs now ask for a number of workers, and are counted as stretches are.
+- The first stretch makes its own diversions. The command reads a stretch's account as an *excerpt*, which is one table, fetched while the chain is free for others.
+- Before each run the command read and hashed the study's delays twice, with the chain locked, to learn that the cluster had them. It now remembers that.
+
+## Large regions
+
+An iteration by ordinary runs took 170 core-seconds more than its traffic needed, on ten machines. That is waste on a full cluster, and worth it on an idle one. So a region goes by ordinary runs if one of its lines would take longer than all the work left, shared among all cores.
+The choice depends on the cluster, so the digest is taken from the iterations' own runs, which are the same. `resume` and `verify` follow what the record shows.
+
+Threads within a stretch were not built. Two cores would gain at most twofold, and on a full cluster they would wait for each other.
+
+## What an iteration costs
