@@ -33,3 +33,12 @@ The choice depends on the cluster, so the digest is taken from the iterations' o
 Threads within a stretch were not built. Two cores would gain at most twofold, and on a full cluster they would wait for each other.
 
 ## What an iteration costs
+
+On the city of 130,000 intersections, a downtown region of 418,000 trips cost about 3 µs for each link driven, where the whole network's ordinary runs cost 0.8. These are single runs on a crowded machine.
+
+| part | before | change | after |
+|---|---|---|---|
+| A loading | About 1.6 µs a link, by the sequential engine, which takes events in order of time all over the city | One Time Warp kernel, with a step of 15 s. A tile is built when its first event comes | 0.4 µs an event. |
+| The first replanning of 127,000 trips | 52 core-seconds, since every trip searches by landmarks | A hierarchy for the base and for each project, as a study has | See below |
+
+Steps of 7.5, 15, 30 and 60 s undid from 0.01% to 5% of the events.
