@@ -53,7 +53,7 @@ enum Case {
 enum Task<'a> {
     Seed(usize),
     Hierarchy(Roads<'a>, Box<Equilibrium>),
-    Cordon { extent: Extent, area: usize, project: &'a Project, whole: Equilibrium },
+    Cordon { extent: Extent, area: usize, project: &'a Project, whole: Box<Equilibrium> },
     Stride { branch: Box<Branch<'a>>, stride: Stride, is_of_first_round: bool },
 }
 
@@ -357,7 +357,7 @@ impl<'a> Cases<'a> {
                     extent: extent.clone(),
                     area,
                     project: trial.project,
-                    whole: self.starts[seed].clone(),
+                    whole: self.starts[seed].clone().into(),
                 }
             }
             Place::Stride { case, seed, .. } => {
