@@ -391,7 +391,7 @@ impl<'a> Task<'a> {
                 let is_of_a_sample = expansion < study.expansion;
                 let start =
                     Equilibrium::reseed(runner, scenario, study.rule, &study.history, seed, is_of_a_sample)?;
-                Answer::Start(start.with_overtime(OVERTIME_MS)?.into())
+                Answer::Start(terms.find_usual_costs(runner, start.with_overtime(OVERTIME_MS)?)?.into())
             }
             Self::Hierarchy(roads, whole) => {
                 let (name, nothing) = (hierarchy_name(&roads), Changes::new());

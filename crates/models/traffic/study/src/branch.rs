@@ -6,6 +6,7 @@ use anyhow::Result;
 use tidewarp::{Chain, note};
 use tidewarp_assign::{Changes, CutOff, Equilibrium, Examination, FinishedRun, Iteration, Runner, Stride};
 
+use crate::demand::Responder;
 use crate::project::Project;
 use crate::regions::Strains;
 use crate::runner::SideRunner;
@@ -30,6 +31,7 @@ pub struct Branch<'a> {
     label: String,
     is_first: bool,
     pub equilibrium: Equilibrium,
+    pub responder: Responder,
     /// By the iterations that it had then.
     pub findings: BTreeMap<usize, Findings>,
     pace: Pace,
@@ -78,7 +80,17 @@ impl<'a> Branch<'a> {
             .with_hierarchy(hierarchy);
         let label = format!("{}, seed {}", project.map_or(&name, |it| &it.name), seed + 1);
         let (is_first, findings) = (seed == 0, BTreeMap::new());
-        let branch = Self { name, project, label, is_first, equilibrium, findings, pace: Pace::ByStretches };
+        let responder = Responder::new(terms, start, project);
+        let branch = Self {
+            name,
+            project,
+            label,
+            is_first,
+            equilibrium,
+            responder,
+            findings,
+            pace: Pace::ByStretches,
+        };
         let first_stretch = branch.first_run(branch.stride(terms, terms.first_effort().iterations));
         let takes_runs = start.cordon().is_none()
             || chain.has_chosen(&branch.equilibrium.diversions_name())
@@ -145,7 +157,10 @@ impl<'a> Branch<'a> {
             let (nothing, hierarchy) = (Changes::new(), self.equilibrium.hierarchy().cloned());
             let changes = self.project.map_or(&nothing, |it| &it.changes);
             let connects = self.project.is_some_and(|it| it.connected_trips > 0);
-            let connected = connects.then(|| start.connect(runner, &self.name, changes)).transpose()?;
+            let connected = match connects {
+                true => Some(start.connect(runner, &self.name, changes)?),
+                false => self.responder.with_own_trips(runner, &start, &self.name, changes)?,
+            };
             self.equilibrium = connected
                 .as_ref()
                 .unwrap_or(&start)
@@ -172,6 +187,7 @@ impl<'a> Branch<'a> {
         for (number, later) in (done + 1..).zip((0..stride.iterations).rev()) {
             let is_own = !runner.has_finished(&search.next_names()[0]);
             tell(number, search.iterate(runner, search.damping(stride.left.saturating_add(later)))?, is_own);
+            self.responder.respond(runner, search)?;
             if let [.., previous, last] = search.own_iterations() {
                 runner.discard_iteration(previous, last)?;
             }

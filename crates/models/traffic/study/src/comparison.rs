@@ -98,6 +98,7 @@ impl Comparison {
 
     fn conclude(&self, runner: &mut ChainRunner, cases: &Cases) -> Result<ComparisonRecord> {
         let mut verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
+        crate::demand::zones::write(runner, cases, &mut verdict)?;
         match self.has_no_maps {
             true => cases.discard(runner, &[])?,
             false => last_loadings::drive(runner, cases, &mut verdict, self)?,

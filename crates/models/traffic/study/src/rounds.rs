@@ -25,7 +25,7 @@ pub struct Figure {
 
 impl Figure {
     pub fn of(verdict: &Verdict) -> Self {
-        Self { saved: verdict.vehicle_hours_saved, is_sound: verdict.has_sound_figures() }
+        Self { saved: verdict.benefit(), is_sound: verdict.has_sound_figures() }
     }
 }
 
@@ -152,7 +152,7 @@ impl<'a> Cases<'a> {
         let (title, Effort { area, seeds, iterations }) = (&trial.project.name, trial.wanted);
         match (lever, &trial.stage, &trial.areas[area].region) {
             (Lever::Reach, Stage::Resting(verdict), Some(Region { extent, .. })) => {
-                trial.stage = Stage::Opening(extent.next(&verdict.beyond, verdict.vehicle_hours_saved.mean));
+                trial.stage = Stage::Opening(extent.next(&verdict.beyond, verdict.benefit().mean));
                 return Ok(());
             }
             (Lever::Reach, ..) => unreachable!("only a region's reach is doubled"),

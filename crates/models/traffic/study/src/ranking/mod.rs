@@ -58,6 +58,7 @@ impl Ranking {
             }
             travel::record(self, &mut runner, &cases)?;
         }
+        crate::demand::zones::discard(&mut runner, &cases)?;
         cases.discard(&mut runner, &[])?;
         runner
             .oversee(|overseer| outputs::save(self, overseer, &cases, State::Finished))?
