@@ -1130,5 +1130,5 @@ though the cluster had said that it knew of no such run. That answer now ends th
 
 | test | what it demanded | now |
 |---|---|---|
-| The register's tests that send SIGSTOP | They went on as soon as the signal was sent. One thread takes it, and the rest run until that one has a core: on crowded cores 397 of 408 processes had not stopped at the first look. So a declaration "during a stall" was answered in 20 ms, once in 96 tries | The same, once every thread has stopped |
+| The Rust tests that send SIGSTOP | They went on as soon as the signal was sent. One thread takes it, and the rest run until that one has a core: on crowded cores 397 of 408 processes had not stopped at the first look. So a declaration "during a stall" was answered in 20 ms, once in 96 tries | The same, once every thread has stopped |
 | `of_two_resumptions_with_one_ticket_the_second_is_refused_unless_it_asks_for_the_same` | One command is entered | The first is the only head, and is carried out. The other leaves a [reminder](adopted-deletions.md#commands-that-change-nothing), which is counted |

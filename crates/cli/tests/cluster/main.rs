@@ -33,6 +33,8 @@ mod salvaging;
 mod samples;
 mod scenarios;
 mod speeds;
+#[path = "../../../cluster/register/tests/processes/stopped.rs"]
+mod stopped;
 mod studies;
 mod two_clusters;
 mod upgrades;

@@ -34,6 +34,13 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 pub fn signal(pid: Pid, signal: Signal) {
     // It may just have been replaced.
     kill_process(pid, signal).ok();
+    await_effect(pid, signal);
+}
+
+fn await_effect(pid: Pid, signal: Signal) {
+    if signal == Signal::STOP {
+        crate::stopped::await_stop(pid.as_raw_nonzero().get() as u32);
+    }
 }
 
 /// A client of every agent, including one more than the hosts, for a machine that joins.
@@ -301,6 +308,7 @@ impl Cluster {
     /// Signals the agent and its workers.
     pub fn signal_machine(&self, machine: usize, signal: Signal) {
         kill_process_group(self.agent_pid(machine), signal).unwrap();
+        await_effect(self.agent_pid(machine), signal);
     }
 
     pub fn running(&self) -> Vec<usize> {

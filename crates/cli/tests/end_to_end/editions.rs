@@ -314,7 +314,7 @@ fn so_does_one_that_was_killed_between_the_halves_of_an_iteration() {
     loop {
         assert!(process.is_alive(), "no late iteration was seen half done");
         std::thread::sleep(Duration::from_millis(1));
-        process.signal(Signal::STOP);
+        rustix::process::kill_process(Pid::from_raw(process.0 as i32).unwrap(), Signal::STOP).unwrap();
         waitpid(Pid::from_raw(process.0 as i32), WaitOptions::UNTRACED).unwrap();
         let record = rig.json("effect/chain-record.json");
         let last = record["runs"].as_array().and_then(|runs| runs.last()?["name"].as_str()).unwrap_or("");

@@ -59,6 +59,8 @@ mod signal_lanes;
 mod skims;
 mod split;
 mod stated_counts;
+#[path = "../../../cluster/register/tests/processes/stopped.rs"]
+mod stopped;
 mod stopping;
 mod studies;
 mod studies_on_clusters;

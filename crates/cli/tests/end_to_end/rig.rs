@@ -317,6 +317,9 @@ impl Process {
 
     pub fn signal(self, signal: Signal) {
         kill_process(Pid::from_raw(self.0 as i32).unwrap(), signal).unwrap();
+        if signal == Signal::STOP {
+            crate::stopped::await_stop(self.0);
+        }
     }
 
     /// Signals it and all that it has started, of which some may be ending.

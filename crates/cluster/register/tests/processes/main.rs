@@ -7,4 +7,5 @@ mod host;
 mod network;
 mod operators_etcd;
 mod rig;
+mod stopped;
 mod supervised;

@@ -190,17 +190,11 @@ pub fn loopback_subnet() -> String {
     format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..))
 }
 
-/// The system gives SIGSTOP to one thread, and the others go on answering until that one gets a core. So this waits for them all.
 pub fn signal(pid: u32, which: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), which).unwrap();
     if which == Signal::STOP {
-        wait_until("it has stopped", || is_stopped(pid));
+        crate::stopped::await_stop(pid);
     }
-}
-
-fn is_stopped(pid: u32) -> bool {
-    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads.flat_map(|it| std::fs::read_to_string(it.path().join("stat"))).all(|it| it.contains(") T "))
 }
 
 fn is_alive(pid: u32) -> bool {
