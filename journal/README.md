@@ -78,6 +78,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
 | [queue](queue.md) | Where do runs wait, and how many should go at once? |
+| [priorities](priorities.md) | How does an urgent run get the machines, with nobody's work lost? |
 | [catalog](catalog.md) | Where are users' decisions kept, for any number of runs? |
 | [going-through-again](going-through-again.md) | What may `resume` change in a study, and which of a cluster's runs are the study's own? |
 | [order-of-cancels](order-of-cancels.md) | In which order do commands take effect, if no clock can be trusted? |

@@ -10,7 +10,7 @@ Each function runs the `tidewarp` program that is installed with this package, a
 from importlib.metadata import version
 
 from .appraisal import Appraisal, appraise
-from .clusters import adopt, delete, drain, runs, salvage
+from .clusters import adopt, cluster_status, delete, drain, retire, runs, salvage
 from .commands import assign, calibrate, cancel, compare, example, import_network, rank, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError, Unsettled
 from .folders import Calibration, Comparison, Example, Network, Run, Study
@@ -43,6 +43,7 @@ __all__ = [
     "assign",
     "calibrate",
     "cancel",
+    "cluster_status",
     "compare",
     "delete",
     "drain",
@@ -53,6 +54,7 @@ __all__ = [
     "rank",
     "report",
     "resume",
+    "retire",
     "run",
     "runs",
     "salvage",

@@ -15,6 +15,11 @@ def runs(target: StrPath, **options: Unpack[AccessOptions]) -> list[dict[str, An
     return list(json.loads(program.call("runs", [target], {"json": True, **options}, progress=False)))
 
 
+def cluster_status(target: StrPath, **options: Unpack[AccessOptions]) -> dict[str, Any]:
+    """The cluster's `machines`, its queue of `runs`, what is short of `copies`, and who is `awaited`."""
+    return dict(json.loads(program.call("cluster", [target], {"json": True, **options}, progress=False)))
+
+
 def delete(*runs: StrPath, **options: Unpack[AccessOptions]) -> None:
     """Frees the disk space of runs, by their ids, URLs or folders. It cannot be undone."""
     program.call("delete", runs, options, progress=False)
@@ -31,6 +36,11 @@ def adopt(
 def drain(*machines: str, undo: bool = False, **options: Unpack[AccessOptions]) -> None:
     """Moves the work and the copies off machines, each `HOST:PORT`, and returns once they can be switched off."""
     program.call("drain", machines, {"undo": undo, **options}, progress=False)
+
+
+def retire(*machines: str, all_down: bool = False, **options: Unpack[AccessOptions]) -> None:
+    """Declares that machines, or all that are down, are gone for good, so that the `cluster` stops waiting for them."""
+    program.call("retire", machines, {"all_down": all_down, **options}, progress=False)
 
 
 def salvage(*data: StrPath, out: StrPath, run: str | None = None, progress: Progress = True) -> Run:

@@ -28,6 +28,7 @@ class EngineOptions(AccessOptions, total=False):
     sequential: bool
     memory: str
     copies: int
+    priority: Literal["low", "normal", "urgent"]
     checkpoint_interval: str
     no_report: bool
 

@@ -127,6 +127,9 @@ pub enum Mark {
     NoHostInReach,
     /// The run saved a manifest with other copies than it was submitted with.
     CopiesChanged,
+    /// A run went on from where it had left a machine to one of a higher priority.
+    WentOnAfterGivingWay,
+    PausedInPlace,
     OtherRunCancelled,
     OtherRunResumed,
     /// In a calm cluster, for something that the run lacks.

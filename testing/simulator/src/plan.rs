@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::{Metric, Placement};
-use tidewarp_checkpoint::{Pacing, Settings};
+use tidewarp_checkpoint::{Pacing, Priority, Settings};
 use tidewarp_model::ModelSpec;
 
 use crate::Mark;
@@ -25,6 +25,8 @@ pub const FIRST_SEED_OF_DRAINS: u64 = 1_000_000_000_001;
 pub const FIRST_SEED_OF_CLOCKS: u64 = 2_000_000_000_001;
 /// From this one on, another plan in three has commands that are held up.
 pub const FIRST_SEED_OF_HELD_UP_COMMANDS: u64 = 3_000_000_000_001;
+/// From this one on, the watched run outranks the others, or they outrank it.
+pub const FIRST_SEED_OF_PRIORITIES: u64 = 4_000_000_000_001;
 
 /// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
 const MOST_LOCK_STEPS: u64 = 100;
@@ -284,7 +286,27 @@ impl Plan {
         if seed >= FIRST_SEED_OF_HELD_UP_COMMANDS && seed % 3 == 1 {
             plan.hold_up_commands(&mut Rng::new(seed.rotate_left(32) ^ 5));
         }
+        if seed >= FIRST_SEED_OF_PRIORITIES && plan.cluster.machines <= 8 {
+            plan.compete(&mut Rng::new(seed.rotate_left(32) ^ 6));
+        }
         plan
+    }
+
+    /// Others are at work when an urgent run comes, or come while a run of low priority is. Half of these have no fault.
+    fn compete(&mut self, rng: &mut Rng) {
+        self.settings.priority = rng.pick(&[Priority::Low, Priority::Urgent]);
+        self.runs_ahead = self.runs_ahead.max(rng.within(0..=2));
+        if rng.one_in(2) {
+            self.faults.clear();
+        }
+        if rng.one_in(3) {
+            // Two runs do not fit on a machine.
+            self.cluster.memory_bytes = self.settings.memory * u64::from(self.cluster.cores) * 3 / 2;
+            self.settings.workers = None;
+        }
+        for _ in 0..rng.within(1..=2) {
+            self.faults.insert(rng.below(self.faults.len().min(2) + 1), draw_fault(rng, &[Fault::OtherRun]));
+        }
     }
 
     /// Commands to other runs, differing copies, a long patience, two agents of another build, or a full register.

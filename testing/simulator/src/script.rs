@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_balance::Move;
+use tidewarp_checkpoint::Settings;
 use tidewarp_messages::{Message, Poll};
 use tidewarp_model::WorkerId;
 use tidewarp_worker::Frame;
@@ -56,6 +57,11 @@ pub trait Script {
 
     /// How much longer than other tasks it takes to build a model.
     fn time_to_build(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// How long a worker takes to build its tiles, for a run with these settings.
+    fn time_to_load(&self, _settings: &Settings) -> Duration {
         Duration::ZERO
     }
 

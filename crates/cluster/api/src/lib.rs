@@ -8,4 +8,4 @@ pub use answers::{
     PartListing, PartLocation, PartsKept, RunDetails, RunStatus, TableStatus, UNLABELLED,
 };
 pub use requests::{Cancellation, Declaration, LONGEST_DRAIN_REQUEST, Resumption, SettingsPatch, Submission};
-pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};
+pub use tidewarp_telemetry::{ClusterStatus, Health, MachineStatus, Overview, TileMap, TimelineRow, Trace};

@@ -39,6 +39,13 @@ pub struct SettingsPatch(Map<String, Value>);
 
 impl SettingsPatch {
     pub fn of(settings: &Settings) -> Self {
+        let mut patch = Self::as_saved(settings);
+        patch.0.insert("priority".into(), settings.priority.to_string().into());
+        patch
+    }
+
+    /// Without the keys that are left out at their defaults.
+    fn as_saved(settings: &Settings) -> Self {
         serde_json::to_value(settings).and_then(serde_json::from_value).expect("settings are a JSON object")
     }
 
@@ -49,12 +56,12 @@ impl SettingsPatch {
 
     /// Whether it has every key that tunes the work.
     pub fn is_whole(&self) -> bool {
-        Self::of(&Settings::default()).0.keys().all(|key| self.0.contains_key(key))
+        Self::as_saved(&Settings::default()).0.keys().all(|key| self.0.contains_key(key))
     }
 
     /// The same, but it may leave out `copies`.
     pub fn is_whole_but_for_copies(&self) -> bool {
-        Self::of(&Settings::default()).without_copies().0.keys().all(|key| self.0.contains_key(key))
+        Self::as_saved(&Settings::default()).without_copies().0.keys().all(|key| self.0.contains_key(key))
     }
 
     /// Leaves the run as many copies as it has.
@@ -71,7 +78,7 @@ impl SettingsPatch {
     }
 }
 
-/// `POST /dead`.
+/// `POST /dead` and `POST /retire`.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Declaration {
@@ -80,6 +87,9 @@ pub struct Declaration {
 }
 
 impl Declaration {
+    /// It may name so many machines beyond the listed hosts.
+    pub const MOST_GUESTS: usize = 1000;
+
     /// For the hosts that it names, to show that they are alive.
     pub const TIME_TO_ANSWER: std::time::Duration = std::time::Duration::from_secs(1);
 

@@ -16,7 +16,10 @@ mod window;
 pub use agents::{Agents, KnownCluster, Trust};
 pub use collect::collect;
 pub use run::{Run, RunList};
-pub use tidewarp_api::{Adoption, AgentStatus, ForeignRun, RunStatus, SettingsPatch, UNLABELLED};
+pub use tidewarp_api::{
+    Adoption, AgentStatus, ClusterStatus, ForeignRun, Health, MachineStatus, RunStatus, SettingsPatch,
+    UNLABELLED,
+};
 pub use watch::{SavedRows, Watch};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

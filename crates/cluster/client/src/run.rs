@@ -7,8 +7,8 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{
-    AgentStatus, Cancellation, Declaration, ForeignRun, INCOMPLETE_HEADER, Overview, PartsKept, Resumption,
-    RunStatus, SettingsPatch, Submission, TimelineRow, Trace,
+    AgentStatus, Cancellation, ClusterStatus, Declaration, ForeignRun, INCOMPLETE_HEADER, Overview,
+    PartsKept, Resumption, RunStatus, SettingsPatch, Submission, TimelineRow, Trace,
 };
 use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
@@ -69,6 +69,19 @@ impl Agents {
         Ok(agent)
     }
 
+    pub async fn status(&self) -> Result<ClusterStatus, Error> {
+        from_json(&self.ask(&Question::get("/cluster".into()), self.patience()).await?)
+    }
+
+    /// Declares machines gone for good. It returns once a power cut cannot undo that.
+    pub async fn retire(&self, machines: &[String]) -> Result<(), Error> {
+        self.check_none_answers(machines).await?;
+        for some in machines.chunks(Declaration::MOST_GUESTS) {
+            self.ask(&declaration("/retire", some)?, self.patience()).await?;
+        }
+        Ok(())
+    }
+
     /// A client may reach hosts that the agent which it asks is cut off from.
     async fn check_none_answers(&self, names: &[String]) -> Result<(), Error> {
         let hosts = self.agent().await?.hosts;
@@ -83,6 +96,16 @@ impl Agents {
         });
         futures_util::future::try_join_all(checks).await.map(drop)
     }
+}
+
+fn declaration(path: &str, dead: &[String]) -> Result<Question<'static>, Error> {
+    let body = serde_json::to_vec(&Declaration { dead: dead.into() }).map_err(Error::local)?;
+    Ok(Question {
+        method: Method::POST,
+        body: Some(("application/json", body.into())),
+        needs: COMMAND_NEEDS + Declaration::TIME_TO_ANSWER,
+        ..Question::get(path.into())
+    })
 }
 
 /// One run on one cluster.
@@ -120,15 +143,7 @@ impl Run {
     ) -> Result<(), Error> {
         if !dead.is_empty() {
             self.agents.check_none_answers(dead).await?;
-            let body = serde_json::to_vec(&Declaration { dead: dead.into() }).map_err(Error::local)?;
-            let body = Some(("application/json", body.into()));
-            let question = Question {
-                method: Method::POST,
-                body,
-                needs: COMMAND_NEEDS + Declaration::TIME_TO_ANSWER,
-                ..Question::get("/dead".into())
-            };
-            self.ask_if_known(&question).await?;
+            self.ask_if_known(&declaration("/dead", dead)?).await?;
         }
         self.post("/resume", &Resumption { settings: Some(settings), recompute, dead: dead.into() }).await
     }

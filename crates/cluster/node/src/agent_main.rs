@@ -184,6 +184,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         foreground: transfer.handle().clone(),
         background: background.handle().clone(),
     };
+    transfer.spawn(room::report(context.room.clone(), handle.clone()));
     let server = Arc::new(Server::new(context)?);
     let site = Site {
         archive: server.archive(),

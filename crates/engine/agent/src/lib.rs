@@ -57,7 +57,7 @@ use tidewarp_messages::{
     Provenance, Refusal, Speed, ToAgent, ToCoordinator, timing, validation,
 };
 use tidewarp_model::WorkerId;
-use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};
+use tidewarp_telemetry::{ClusterStatus, DiskRoom, Overview, TileMap, TimelineRow, Trace};
 use tidewarp_worker::Notice;
 pub use vigil::Usage;
 pub(crate) use writes::Writes;
@@ -73,6 +73,7 @@ pub enum AgentInput {
     Unadopted(Vec<RunId>),
     /// From an earlier life, or from timing the machine.
     Speed(Speed),
+    Room(Option<DiskRoom>),
     /// The machine is to be switched off. See [`tidewarp_messages::Draining`].
     Drain {
         voters: Vec<Address>,
@@ -162,6 +163,7 @@ pub struct Agent {
     holdings: Holdings,
     catalog: CatalogKeeper,
     disk: DiskHealth,
+    room: Option<DiskRoom>,
     scrubber: Scrubber,
     health: Health,
     drain: drain::Drain,
@@ -195,6 +197,7 @@ impl Agent {
             members: BTreeMap::new(),
             mender: Default::default(),
             disk: DiskHealth::new(now),
+            room: None,
             health: Health::default(),
             drain: drain::Drain::default(),
             ailment_told: None,
@@ -329,6 +332,7 @@ impl Agent {
                 self.heartbeat.bring_forward(now);
             }
             AgentInput::Unadopted(runs) => self.provenance.unadopted = runs,
+            AgentInput::Room(room) => self.room = room,
             AgentInput::Speed(speed) => self.health.speed = speed,
             AgentInput::Drain { voters } => self.begin_drain(now, voters),
             AgentInput::Votes(votes) => self.note_votes(now, votes),
@@ -390,6 +394,11 @@ impl Agent {
     /// Only the coordinator knows.
     pub fn machines(&self) -> Option<Attendance> {
         self.election.coordinator()?.machines(self.next_tick)
+    }
+
+    /// Only the coordinator knows.
+    pub fn cluster_status(&self) -> Option<ClusterStatus> {
+        self.election.coordinator()?.status()
     }
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest runs.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, EpochId, Parcel, PieceId};
-use tidewarp_messages::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
+use tidewarp_checkpoint::{Address, EpochId, Parcel, PieceId, Priority};
+use tidewarp_messages::timing::{ARRIVAL_NEWS, TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{Blocks, Poll, Post, Runs, ToAgent, Tree, Work};
 use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
@@ -40,6 +40,8 @@ pub struct LocalWorkers {
     /// Whose handler each silent worker was last seen in.
     handlers: BTreeMap<WorkerId, LpId>,
     stints: BTreeMap<WorkerId, Stint>,
+    /// While its worker is paused, when the coordinator was last told so.
+    paused: Option<Duration>,
     pub has_lost_one: bool,
     pub has_stuck_one: bool,
 }
@@ -103,6 +105,7 @@ impl LocalWorkers {
             excuses: Excuses::default(),
             handlers: BTreeMap::new(),
             stints: BTreeMap::new(),
+            paused: None,
             has_lost_one: false,
             has_stuck_one: false,
         }
@@ -110,6 +113,34 @@ impl LocalWorkers {
 
     pub fn workers(&self) -> usize {
         self.workers.len()
+    }
+
+    /// `None` on a machine that only keeps the run's copies.
+    pub fn priority(&self) -> Option<Priority> {
+        (!self.workers.is_empty()).then_some(self.work.settings.priority)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.paused.is_some()
+    }
+
+    /// Keeps a run's only worker paused while it is building its tiles beside a run of a higher priority, and then gives it
+    /// its whole time again. Says whether the coordinator is due to hear that this is no stall.
+    pub fn pause_below(&mut self, highest: Option<Priority>, now: Duration, outbox: &mut Outbox) -> bool {
+        let is_building = self.ready.is_some() && !self.silent.is_empty();
+        let is_paused = is_building
+            && self.priority() < highest
+            && self.work.workers_per_machine.iter().sum::<u32>() == 1;
+        if is_paused || self.is_paused() {
+            outbox.push(AgentOutput::PauseWorkers { epoch: self.epoch, is_paused });
+            self.vigil = None;
+            if is_building {
+                self.await_answers(now, TIMEOUTS_FOR_LOADING * self.work.settings.worker_timeout);
+            }
+        }
+        let is_due = is_paused && self.paused.is_none_or(|told| now >= told + ARRIVAL_NEWS);
+        self.paused = if is_due { Some(now) } else { self.paused.filter(|_| is_paused) };
+        is_due
     }
 
     pub fn note_on_disk(&mut self, piece: PieceId, outbox: &mut Outbox) {

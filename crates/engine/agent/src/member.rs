@@ -93,7 +93,7 @@ impl Member {
         (self.state, self.tally, self.parts) = (State::Left, None, None);
         self.copier = Copier::default();
         if let Some(workers) = self.local_workers.take() {
-            let has_failed = workers.has_lost_one || workers.has_stuck_one;
+            let has_failed = workers.has_lost_one || workers.has_stuck_one || workers.is_paused();
             outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed });
         }
     }
@@ -222,6 +222,7 @@ impl Member {
                 TroubleSource::Memory,
                 format!("the system killed worker {worker} for want of memory"),
             ),
+            Notice::NoRoom(reason) => self.blame(TroubleSource::State, reason),
             Notice::InputGone(reason) => self.blame(TroubleSource::Input, reason),
             Notice::RelayFailed(RelayFailure::ChannelBroke(peer)) => {
                 let reason = format!("the channel to {peer} broke");

@@ -31,6 +31,12 @@ pub enum AgentOutput {
         epoch: EpochId,
         has_failed: bool,
     },
+    /// Freeze the epoch's workers, or let them go on. It is repeated while they are to stay frozen, since one that is making
+    /// what others may need must be left to finish that first.
+    PauseWorkers {
+        epoch: EpochId,
+        is_paused: bool,
+    },
     /// Start a worker process that has no model and only keeps a core busy. Each needs exactly one answer.
     TryWorker,
     /// Tell what the system knows of each worker of the epoch.

@@ -31,6 +31,8 @@ pub struct Scrubber {
     unread: Option<Vec<FileId>>,
     /// For how long the scrub under way has got no further. `None` until it has its listing, which shows no steps.
     stood: Option<Duration>,
+    /// How long it has lately stood between two steps.
+    pub usual_time: Duration,
 }
 
 impl Scrubber {
@@ -75,6 +77,9 @@ impl Scrubber {
     }
 
     pub fn note_time(&mut self, time: Duration, has_stepped: bool) {
+        if let Some(stood) = self.stood.filter(|_| has_stepped) {
+            self.usual_time = (self.usual_time * 3 + stood) / 4;
+        }
         let stood = if has_stepped { Some(Duration::ZERO) } else { self.stood.map(|it| it + time) };
         self.stood = stood.filter(|_| self.unread.is_none());
     }

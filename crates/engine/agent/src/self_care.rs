@@ -21,7 +21,12 @@ impl Agent {
     }
 
     pub(super) fn fitness(&self) -> Fitness {
-        Fitness { speed: self.speed(), write_time: self.outbox.writes.usual_time }
+        Fitness {
+            speed: self.speed(),
+            write_time: self.outbox.writes.usual_time,
+            read_time: self.scrubber.usual_time,
+            room: self.room,
+        }
     }
 
     /// For a tick that has come this late.
@@ -32,6 +37,7 @@ impl Agent {
         if self.health.note_pause(now, pause) {
             self.health.examine(now, self.crowding(), &mut self.outbox);
         }
+        self.pause_the_outranked(now);
         for workers in self.members.values_mut().filter_map(|member| member.local_workers.as_mut()) {
             workers.keep_vigil(now, pause > timing::WORKER_SILENCE, &mut self.outbox);
         }
@@ -43,6 +49,18 @@ impl Agent {
         let ailment = self.health.ailment();
         self.election
             .set_feeble(matches!(ailment, Some(Ailment::Drags | Ailment::Starved | Ailment::DiskHangs)));
+    }
+
+    /// A run that has nothing to save yet cannot give way at a checkpoint, so its worker waits where it is.
+    fn pause_the_outranked(&mut self, now: Duration) {
+        let all = self.members.values().filter_map(|member| member.local_workers.as_ref());
+        let highest = all.filter_map(|workers| workers.priority()).max();
+        for member in self.members.values_mut() {
+            if member.local_workers.as_mut().is_some_and(|it| it.pause_below(highest, now, &mut self.outbox))
+            {
+                member.tell_coordinator(ToCoordinator::Headway, &mut self.outbox);
+            }
+        }
     }
 
     fn look_after_disk(&mut self, now: Duration, late_by: Duration) {
@@ -143,6 +161,7 @@ impl Agent {
     /// Workers for each core.
     pub(super) fn crowding(&self) -> f32 {
         let workers = self.members.values().filter_map(|member| member.local_workers.as_ref());
-        workers.map(|workers| workers.workers()).sum::<usize>() as f32 / self.config.cores.max(1) as f32
+        workers.filter(|it| !it.is_paused()).map(|workers| workers.workers()).sum::<usize>() as f32
+            / self.config.cores.max(1) as f32
     }
 }

@@ -37,6 +37,10 @@ impl Coordinator {
                     Err(Refusal::NotYet(NoAnswer::CensusUnderWay.to_string())),
                 ));
             }
+            Command::Retire(machines) => {
+                let result = self.retire(&machines);
+                return self.answers.push((self.record.revision, request, result));
+            }
             Command::Submit { history, scenario, mut settings, leaves_copies, first_tried_under, after } => {
                 if leaves_copies && self.roster.known().count() > MOST_MACHINES_FOR_TWO_COPIES {
                     settings.copies = settings.copies.max(3);

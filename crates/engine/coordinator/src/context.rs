@@ -85,6 +85,8 @@ pub enum JobEvent {
     Done,
     /// The run goes back to the queue, until it can have its machines to itself.
     CrowdedOut,
+    /// The run goes back to the queue, for one of a higher priority.
+    GaveWay,
     Repaired,
     RepairFailed(EpochEnd),
     GaveUp(Refusal),

@@ -88,7 +88,7 @@ impl Coordinator {
         self.record.census != Census::NotTaken && self.replication.is_whole && self.roster.has_settled(now)
     }
 
-    fn drain_wait(&self, now: Duration, machine: &Address) -> Option<DrainWait> {
+    pub(super) fn drain_wait(&self, now: Duration, machine: &Address) -> Option<DrainWait> {
         if !self.knows_all(now) || !self.roster.has_latest_holdings_of(machine) {
             return Some(DrainWait::Census);
         }

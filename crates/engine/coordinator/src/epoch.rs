@@ -13,6 +13,7 @@ use super::cut_schedule::CutSchedule;
 use super::members::Members;
 use super::planning::Plan;
 use super::publication::{Copies, Publication, senders};
+use super::queue::GiveWay;
 use super::recovery::EpochPlan;
 use super::roster::Roster;
 use super::rounds::Rounds;
@@ -197,6 +198,25 @@ impl Epoch {
     /// Whether it has lasted long enough for a worker to have timed out.
     pub fn may_have_timed_out(&self, now: Duration) -> bool {
         now >= self.began + self.worker_timeout
+    }
+
+    /// Says whether it can be ended now. If its workers are running, it ends itself at a checkpoint. A lone worker may do all its
+    /// work while it builds its tiles, and its agent pauses it meanwhile.
+    pub fn give_way(&mut self, why: GiveWay) -> bool {
+        match &self.phase {
+            Phase::Loading { rounds, .. } => self.has_opened() && (rounds.workers > 1 || why.needs_memory),
+            Phase::Running(_) => {
+                self.members
+                    .change
+                    .get_or_insert_with(|| EpochEnd::Leave(format!("it gives way to run {}", why.to)));
+                false
+            }
+            Phase::RepairOnly | Phase::Changing(_) | Phase::Failed { .. } => false,
+        }
+    }
+
+    pub fn is_loading(&self) -> bool {
+        matches!(self.phase, Phase::Loading { .. })
     }
 
     pub fn next_poll(&self) -> Option<Duration> {

@@ -27,6 +27,8 @@ pub struct Keepers<'a> {
     pub able: Vec<&'a Address>,
     pub copies: usize,
     wanted: Spread,
+    /// Those that are given pieces only if no other will do, since the repair would go at their pace.
+    pub slow: BTreeSet<&'a Address>,
     roster: &'a Roster,
 }
 
@@ -99,7 +101,7 @@ impl<'a> Keepers<'a> {
         let able = roster.alive().into_iter().filter(|(_, it)| it.can_keep_copies());
         let able = Vec::from_iter(able.map(|(machine, _)| machine));
         let wanted = Spread::of(copies, able.iter().map(|it| roster.site_of(it)));
-        (able.len() >= copies).then_some(Self { able, copies, wanted, roster })
+        (able.len() >= copies).then(|| Self { able, copies, wanted, slow: roster.slow_disks(), roster })
     }
 
     pub fn are_enough<'b>(&self, machines: impl IntoIterator<Item = &'b Address>) -> bool {
@@ -126,13 +128,24 @@ impl<'a> Keepers<'a> {
         {
             return group.clone();
         }
-        let load =
-            |it: &Address| (!self.is_fit(it), groups.of(it, self.copies).count(), self.roster.fullness(it));
+        let load = |it: &Address| {
+            (
+                !self.is_fit(it),
+                self.slow.contains(it),
+                groups.of(it, self.copies).count(),
+                self.roster.fullness(it),
+            )
+        };
         if staying.is_empty() {
             staying.extend(self.able.iter().copied().min_by_key(|it| load(it)));
         }
         let overlap = |group: &Group| group.iter().filter(|it| staying.contains(it)).count();
-        let known = staying.iter().flat_map(|it| groups.of(it, self.copies)).filter(|it| is_sound(it));
+        let is_quick =
+            |group: &Group| group.iter().all(|it| staying.contains(&it) || !self.slow.contains(it));
+        let known = staying
+            .iter()
+            .flat_map(|it| groups.of(it, self.copies))
+            .filter(|it| is_sound(it) && is_quick(it));
         let is_crowded = staying.iter().any(|it| groups.is_full(it, self.copies));
         let best = known.min_by_key(|it| Reverse(overlap(it)));
         if let Some(best) = best.filter(|it| is_crowded || overlap(it) >= staying.len().min(self.copies)) {
@@ -192,6 +205,24 @@ mod tests {
             }
         }
         panic!("pieces keep moving");
+    }
+
+    #[test]
+    fn a_slow_disk_is_given_pieces_only_if_no_other_will_do() {
+        let group = |names: [&str; 2]| Group::from_iter(names.map(Address::from));
+        let new_holders = |machines: &[&str], read_ms| {
+            let mut roster = Roster::new(Duration::ZERO, &config(), None);
+            for &machine in machines {
+                let mut heartbeat = heartbeat();
+                heartbeat.fitness.read_time = Duration::from_millis(if machine == "b" { read_ms } else { 5 });
+                roster.hear(Duration::ZERO, &machine.into(), heartbeat, None);
+            }
+            let groups = Groups::from_iter([group(["a", "b"])]);
+            Keepers::of(&roster, 2).unwrap().regroup(&group(["a", "lost"]), &["a".into()], &groups)
+        };
+        assert_eq!(new_holders(&["a", "b", "c"], 100), group(["a", "b"]));
+        assert_eq!(new_holders(&["a", "b", "c"], 1000), group(["a", "c"]));
+        assert_eq!(new_holders(&["a", "b"], 1000), group(["a", "b"]));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use tidewarp_catalog::{Catalog, Guest, Item};
 use tidewarp_checkpoint::Address;
-use tidewarp_messages::AgentHeartbeat;
+use tidewarp_messages::{AgentHeartbeat, Refusal};
 
 use crate::{Census, Coordinator};
 
@@ -27,6 +27,26 @@ impl Coordinator {
 
     pub(super) fn is_unknown(&self, machine: &Address) -> bool {
         self.record.runs.guest(machine) == Catalog::default().guest(machine)
+    }
+
+    /// It does nothing unless every name is that of a machine which is down. It is repeated until the disks have it.
+    pub(super) fn retire(&mut self, machines: &[Address]) -> Result<(), Refusal> {
+        for machine in machines {
+            if self.roster.heartbeat(machine).is_some() {
+                return Err(Refusal::BadInput(format!("{machine} is up; drain it, or switch it off first")));
+            }
+            let is_named =
+                self.roster.known().any(|it| it == machine) || self.first_hosts().as_ref() == Some(machine);
+            if !is_named && self.is_unknown(machine) {
+                return Err(Refusal::BadInput(format!("the cluster has had no machine {machine}")));
+            }
+        }
+        machines.iter().for_each(|machine| self.write_off(machine));
+        if machines.iter().all(|machine| self.is_departure_saved(machine)) {
+            Ok(())
+        } else {
+            Err(Refusal::NotYet("too few of the listed hosts have saved that those machines are gone".into()))
+        }
     }
 
     /// For a machine that is drained or declared dead.

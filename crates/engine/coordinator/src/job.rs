@@ -280,6 +280,10 @@ impl Job {
         if let Some(until) = self.held_since.take() {
             self.stage = Stage::Waiting { until };
         }
+        if self.gives_way(context) {
+            context.events.extend(self.stage.epoch().or(self.last_epoch).map(JobEvent::Dismiss));
+            return context.events.push(JobEvent::GaveWay);
+        }
         self.suspects.note_health(context.roster);
         let result = self.step(context);
         self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
@@ -296,6 +300,15 @@ impl Job {
             Ok(rest) => self.stage = Stage::Waiting { until: context.now + rest },
             Err(reason) => self.give_up(reason.abridged(), context),
         }
+    }
+
+    /// Whether it can now leave its machines to a run of a higher priority, with no committed work lost and no command left unanswered.
+    fn gives_way(&mut self, context: &mut JobContext) -> bool {
+        let Some(why) = context.queue.must_give_way(self.run()).filter(|_| self.intent == Intent::Continue)
+        else {
+            return false;
+        };
+        if let Stage::Active(epoch) = &mut self.stage { epoch.give_way(why) } else { true }
     }
 
     fn step(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
@@ -345,7 +358,9 @@ impl Job {
                     let settings = self.settings.clone().expect("work comes from a command or a manifest");
                     let demand = Demand::of(&info.spec, &settings);
                     let (run, pool) = (self.history.run, Pool::of(context.roster));
-                    if matches!(self.intent, Intent::Resume { .. }) && context.queue.loses_turn(run, demand) {
+                    if matches!(self.intent, Intent::Resume { .. })
+                        && context.queue.loses_turn(run, demand, settings.priority)
+                    {
                         context.events.push(JobEvent::LostTurn);
                         return Ok(());
                     }

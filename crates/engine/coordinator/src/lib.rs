@@ -56,6 +56,7 @@ mod rounds_tests;
 mod search;
 mod slack;
 mod stage;
+mod status;
 mod submissions;
 mod succession;
 mod telemetry;
@@ -479,7 +480,7 @@ impl Coordinator {
             let short_since = self.earlier_shortages.remove(&entry.saved);
             self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
         }
-        for entry in self.queue.serve(queued, &mut self.record, &Pool::of(&self.roster)) {
+        for entry in self.queue.serve(now, queued, &mut self.record, &Pool::of(&self.roster)) {
             self.start_run(now, Job::new(now, entry.history, Intent::Continue));
         }
     }
@@ -643,10 +644,12 @@ impl Coordinator {
             }
             JobEvent::Failed => self.roster.detector.failures += 1,
             JobEvent::Done => _ = self.end_job(run),
-            JobEvent::CrowdedOut => {
+            JobEvent::CrowdedOut | JobEvent::GaveWay => {
                 self.end_job(run);
                 self.settle(run);
-                self.queue.keep_apart(run);
+                if matches!(event, JobEvent::CrowdedOut) {
+                    self.queue.keep_apart(run);
+                }
                 self.requeue(run);
             }
             JobEvent::Repaired => {

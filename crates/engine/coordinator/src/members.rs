@@ -150,7 +150,10 @@ impl Members {
             context.roster.failure_of(machine, incarnation, self.epoch)
         });
         let failure = self.failure.clone().or_else(|| failures.next()).or_else(|| self.sickness(context));
-        failure.map(EpochEnd::Failure).map_or(Ok(()), Err)
+        let Some(failure) = failure else { return Ok(()) };
+        let mut troubles = context.roster.troubles_in(self.epoch).map(|(_, trouble)| trouble);
+        let excess = troubles.find(|trouble| trouble.source == TroubleSource::State);
+        Err(excess.map_or(EpochEnd::Failure(failure), |it| EpochEnd::no_room(it.reason.clone())))
     }
 
     /// If the run needs every machine that there is, no other epoch could begin before a silent one speaks again.

@@ -61,7 +61,7 @@ pub struct Rounds {
     is_everyone_home: bool,
     settings: Settings,
     machines: usize,
-    workers: u32,
+    pub workers: u32,
     owners: Vec<WorkerId>,
     planning: Planning,
     ratings: Ratings,

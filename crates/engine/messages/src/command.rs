@@ -46,6 +46,8 @@ pub enum Command {
     Delete { run: RunId },
     /// Takes over another cluster's deletion. It is refused unless that covers the run as it is here.
     AdoptDeletion(Witness),
+    /// Stops waiting for machines that are gone for good, with whatever runs only they held.
+    Retire(Vec<Address>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -127,6 +127,8 @@ pub enum TroubleSource {
     Memory,
     /// The run's own input, which no machine could read.
     Input,
+    /// The run's own state, which is far beyond a worker's budget.
+    State,
     /// Anything else on the machine itself.
     Machine,
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 pub use tidewarp_balance::Speed;
+use tidewarp_telemetry::DiskRoom;
 
 /// What a run has found of one of its machines.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -19,4 +20,7 @@ pub struct Fitness {
     pub speed: Speed,
     /// How long its disk has lately taken over a write.
     pub write_time: Duration,
+    /// The same for a step in the check of its files.
+    pub read_time: Duration,
+    pub room: Option<DiskRoom>,
 }

@@ -1,10 +1,12 @@
 //! How a run is carried out. Nothing here can change its output.
 
 mod balancing;
+mod priority;
 
 use std::time::Duration;
 
 pub use balancing::{Metric, Placement};
+pub use priority::Priority;
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 
@@ -16,7 +18,7 @@ pub struct Settings {
     pub workers: Option<u32>,
     /// The workers go on this many machines, the least busy ones. `None` is all of them, or the run's allotment.
     pub machines: Option<u32>,
-    /// The most runs of about its size, itself among them, that may go on while it does. See `most_runs_at_once`.
+    /// The most runs of its priority and about its size, itself among them, that may go on while it does. See `most_runs_at_once`.
     pub runs_at_once: Option<u32>,
     pub balancer: Metric,
     pub placement: Placement,
@@ -46,6 +48,8 @@ pub struct Settings {
     /// Whether its client still needs the run, so that `--keep` spares it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub held: bool,
+    #[serde(skip_serializing_if = "Priority::is_normal")]
+    pub priority: Priority,
 }
 
 impl Default for Settings {
@@ -69,6 +73,7 @@ impl Default for Settings {
             churn_interval: Duration::from_secs(2),
             trace: false,
             held: false,
+            priority: Priority::Normal,
         }
     }
 }

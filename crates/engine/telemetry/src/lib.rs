@@ -1,10 +1,15 @@
-//! What the coordinator shows of a run in progress. None of it is in a checkpoint, or promised.
+//! What the coordinator shows of a run in progress, and of the cluster. None of it is in a checkpoint, or promised.
 
+mod cluster;
 mod critical_path;
 mod spans;
 mod timeline;
 mod trace;
 
+pub use cluster::{
+    Awaited, ClusterStatus, CopiesStatus, DiskRoom, Health, MachineReport, MachineStatus, RunInQueue,
+    ShortRun,
+};
 pub use critical_path::{Leg, critical_path};
 use serde::{Deserialize, Serialize};
 pub use spans::{Activity, Span, SpanLog, share_within_cores};

@@ -48,6 +48,9 @@ const MOVABLE_PERCENT: usize = 15;
 const HIGHEST_PEAK_PERCENT: usize = 125;
 /// Whatever their budgets, a machine's workers speculate within this part of it. The rest is for its agent and etcd.
 const MACHINE_PERCENT: usize = 60;
+/// A worker that starts with more than its share may shed tiles. So it goes on building them up to the first of these, and
+/// beyond the second only while the machine has room.
+const BUDGETS_TO_START_WITH: [usize; 2] = [2, 4];
 const TRIM_PERCENT: usize = 90;
 /// The process is weighed this often, and whenever this much has been allocated.
 const TRIM_STEP_PERCENT: usize = 5;
@@ -57,6 +60,8 @@ pub struct Budget {
     memory: usize,
     /// The same, or less on a small machine, or `None` if pacing is off.
     bytes: Option<usize>,
+    /// Its part of the machine's memory.
+    share_of_machine: usize,
     /// What the worker holds whatever its tiles: the program, and the scenario's files.
     fixed: usize,
     strangers_weight: usize,
@@ -103,6 +108,7 @@ impl Budget {
         Self {
             memory: settings.memory as usize,
             bytes,
+            share_of_machine: usize::MAX,
             fixed: PROCESS_BYTES + scenario.files.values().map(|file| file.len()).sum::<usize>(),
             strangers_weight: workers.saturating_sub(1).div_ceil(MOST_SENDERS).max(1),
             workers,
@@ -138,6 +144,16 @@ impl Budget {
         let most =
             (machine_bytes as usize / 100 * MACHINE_PERCENT / workers_here.max(1)).max(2 * PROCESS_BYTES);
         self.bytes = self.bytes.map(|bytes| bytes.min(most));
+        self.share_of_machine = most;
+    }
+
+    /// Why to build no more of its tiles, once they take more than all the run's workers have, or than the machine can bear.
+    pub fn refuse_more_tiles(&self, footprint: Footprint) -> Option<String> {
+        let [least, usual] = BUDGETS_TO_START_WITH.map(|it| self.memory.saturating_mul(it));
+        let most = self.memory.saturating_mul(self.workers).clamp(least, usual.max(self.share_of_machine));
+        let held = footprint.total - footprint.rows;
+        (self.bytes.is_some() && held > most)
+            .then(|| format!("holds {held} bytes of state in a budget of {}", self.memory))
     }
 
     /// `neighbours` are the workers that tell this one their clocks. Each tells only a few, so it can spare them more room.

@@ -54,6 +54,8 @@ pub enum Notice {
     InputGone(String),
     /// The system has killed the worker for want of memory.
     OutOfMemory,
+    /// Its tiles are far too large, so it has not built them all.
+    NoRoom(String),
     /// By table, some of the rows of the next cut.
     Rows(Vec<Blocks>),
 }

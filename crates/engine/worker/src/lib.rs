@@ -78,8 +78,17 @@ impl Worker {
         if let Some(bytes) = host.machine_bytes() {
             budget.fit_machine(bytes, workers_here);
         }
+        let mut refusal = None;
         match saved_tiles {
-            None => own.iter().for_each(|&tile| kernel.create(tile, &mut HostClock(host))),
+            None => {
+                for &tile in &own {
+                    refusal = budget.refuse_more_tiles(kernel.footprint());
+                    if refusal.is_some() {
+                        break;
+                    }
+                    kernel.create(tile, &mut HostClock(host));
+                }
+            }
             Some(tiles) => {
                 for tile in tiles {
                     let tile = tile.into_bytes().map_err(|error| error.to_string())?;
@@ -87,9 +96,14 @@ impl Worker {
                 }
             }
         }
-        if kernel.tiles() != own.len() {
-            return Err(format!("worker {id} was given {} of its {} tiles", kernel.tiles(), own.len()));
-        }
+        let (built, all) = (kernel.tiles(), own.len());
+        let notice = match refusal {
+            Some(excess) => Notice::NoRoom(format!(
+                "no room: worker {id} {excess}, with only {built} of its {all} tiles built; add workers or raise --memory"
+            )),
+            None if built != all => return Err(format!("worker {id} was given {built} of its {all} tiles")),
+            None => Notice::Ready,
+        };
         kernel.commit(gvt);
         Ok(Self {
             id,
@@ -107,8 +121,8 @@ impl Worker {
             counters: Counters::default(),
             measured_at: gvt,
             undone: 0,
-            failed: false,
-            outputs: [WorkerOutput::Notice(Notice::Ready)].into(),
+            failed: built != all,
+            outputs: [WorkerOutput::Notice(notice)].into(),
         })
     }
 

@@ -2,6 +2,7 @@
 
 mod adopt;
 mod cancel;
+mod cluster;
 mod completions;
 mod credentials;
 mod delete;
@@ -10,6 +11,7 @@ mod extended;
 mod follow;
 mod report;
 mod resume;
+mod retire;
 pub mod run;
 mod runs;
 mod salvage;
@@ -56,12 +58,16 @@ enum Command<C: Commands> {
     Cancel(cancel::Options),
     /// Lists a cluster's queued, running, finished and stopped runs
     Runs(runs::Options),
+    /// Shows a cluster's machines, its queue, what is short of copies and who is awaited
+    Cluster(cluster::Options),
     /// Frees a finished or stopped run's disk space on every machine of a cluster. This cannot be undone
     Delete(delete::Options),
     /// Takes in the runs on disks that came from another cluster, or that have no cluster's label
     Adopt(adopt::Options),
     /// Moves the work and the copies off machines, and returns once they can be switched off with nothing lost
     Drain(drain::Options),
+    /// Declares that machines are gone for good, so that the cluster stops waiting for them
+    Retire(retire::Options),
     /// Reads results straight from surviving disks, with no cluster, and lists what is missing
     Salvage(salvage::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
@@ -94,6 +100,8 @@ impl<C: Commands> CommandLine<C> {
             Command::Cancel(options) => cancel::cancel(&options),
             Command::Watch(options) => watch::watch(&options),
             Command::Runs(options) => runs::runs(&options),
+            Command::Cluster(options) => cluster::cluster(&options),
+            Command::Retire(options) => retire::retire(&options),
             Command::Delete(options) => delete::delete(&options),
             Command::Adopt(options) => adopt::adopt(&options),
             Command::Drain(options) => drain::drain(&options),

@@ -1,4 +1,3 @@
-use std::io::{IsTerminal, stderr, stdin};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -20,6 +19,7 @@ use tidewarp_run::{Task, Venue};
 use tidewarp_web::report::Run;
 
 use super::extended::{Extended, Extensible};
+use super::retire::confirm_dead;
 use crate::options::{Access, EngineOptions};
 use crate::{Chain, Commands, Models, Unattended};
 
@@ -54,21 +54,6 @@ impl Extensible for Options {
 pub fn resume<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow::Result<()> {
     confirm_dead(&given.options.dead)?;
     carry_on(given, models).map_err(Exit::stop_if_full)
-}
-
-/// Hosts that answer are refused later, but only the operator can tell one that is off from one that is cut off.
-fn confirm_dead(hosts: &[String]) -> anyhow::Result<()> {
-    if hosts.is_empty() || !stdin().is_terminal() || !stderr().is_terminal() {
-        return Ok(());
-    }
-    note(format_args!(
-        "If these machines are only cut off, the cluster will split in two: {}\nAre they switched off? [y/N]",
-        hosts.join(", ")
-    ));
-    match &*stdin().lines().next().transpose()?.unwrap_or_default().trim().to_lowercase() {
-        "y" | "yes" => Ok(()),
-        _ => Err(Exit::BadInput.because("no machine was declared dead")),
-    }
 }
 
 fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow::Result<()> {

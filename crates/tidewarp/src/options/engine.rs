@@ -9,7 +9,7 @@ use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_run::distributed::local_files::MOST_AGENTS;
 use tidewarp_run::exit::Exit;
 use tidewarp_run::models::AnyModel;
-use tidewarp_settings::{Metric, Placement};
+use tidewarp_settings::{Metric, Placement, Priority};
 
 use super::duration;
 
@@ -36,6 +36,9 @@ pub struct EngineOptions {
     /// queue shares out the machines; 2 with --workers or --machines]
     #[arg(long, value_name = "N")]
     runs_at_once: Option<u32>,
+    /// On a cluster, it takes machines from runs of a lower priority, which go on later with nothing lost [default: normal]
+    #[arg(long, value_parser = one_of::<Priority>())]
+    priority: Option<Priority>,
     /// What the balancer evens out [default: committed]
     #[arg(long, value_parser = one_of::<Metric>())]
     balancer: Option<Metric>,
@@ -101,6 +104,7 @@ impl EngineOptions {
             churn_interval: self.churn_interval.unwrap_or(base.churn_interval),
             trace: self.trace || base.trace,
             held: base.held,
+            priority: self.priority.unwrap_or(base.priority),
         };
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
         let lead_is_void = match settings.pacing {
@@ -123,6 +127,7 @@ impl EngineOptions {
             (self.memory.is_some(), "--memory: a sequential run keeps to no budget"),
             (self.trace, "--trace: a sequential run has no workers to trace"),
             (self.runs_at_once.is_some(), "--runs-at-once: a sequential run is in no queue"),
+            (self.priority.is_some(), "--priority: a sequential run is in no queue"),
             (self.balancer.is_some(), "--balancer: a sequential run has no workers to balance"),
             (self.placement.is_some(), "--placement: a sequential run has no tiles to place"),
             (self.cell.is_some(), "--cell: a sequential run has no tiles to place"),

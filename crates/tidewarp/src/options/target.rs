@@ -275,7 +275,7 @@ fn is_finished(folder: &Folder) -> anyhow::Result<bool> {
 pub fn why_incomplete(unheard: &str) -> String {
     format!(
         "the list of runs may leave some out, and show some that were deleted, because {unheard} has not been heard from \
-         since the cluster's record was made anew. Start its agent, or if it is gone for good, say so with `resume --dead`"
+         since the cluster's record was made anew. Start its agent, or if it is gone for good, say so with `tidewarp retire`"
     )
 }
 

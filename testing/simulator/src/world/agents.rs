@@ -110,6 +110,7 @@ impl World<'_> {
                 AgentOutput::Send { to, message } => {
                     self.observe_message(life, &message);
                     self.observe_sharing(life, &message);
+                    self.observe_priorities(life, &message);
                     if let Message::Repair(repair) = &message {
                         self.observe_proof(life.machine, machine_at(&to), repair);
                     }
@@ -122,6 +123,9 @@ impl World<'_> {
                 AgentOutput::Go(epoch) => self.start_relay(life.machine, epoch),
                 AgentOutput::Poll(epoch, poll) => self.poll_workers(life.machine, epoch, poll),
                 AgentOutput::StopWorkers { epoch, .. } => self.stop_workers(life.machine, Some(epoch), true),
+                AgentOutput::PauseWorkers { epoch, is_paused } => {
+                    self.pause_workers(life.machine, epoch, is_paused)
+                }
                 AgentOutput::TryWorker => self.try_worker(life),
                 AgentOutput::LookAtWorkers(epoch) => self.look_at_workers(life, epoch),
                 AgentOutput::BlockingTask(task) => self.queue_task(life, task),

@@ -59,7 +59,7 @@ fn ticket_of(command: &Command) -> Option<Ticket> {
     match *command {
         Command::Cancel { after, .. } | Command::Resume { after, .. } => Some(after),
         Command::Submit { after, .. } => after,
-        Command::Delete { .. } | Command::AdoptDeletion(_) => None,
+        Command::Delete { .. } | Command::AdoptDeletion(_) | Command::Retire(_) => None,
     }
 }
 
@@ -199,9 +199,10 @@ impl World<'_> {
                 let given = &self.checker.commands.given[after];
                 given.met_doubt || self.register.was_changed_since(entry, given.writes)
             }),
-            Command::Submit { .. } | Command::Delete { .. } | Command::AdoptDeletion(_) => {
-                item.entry().is_some()
-            }
+            Command::Submit { .. }
+            | Command::Delete { .. }
+            | Command::AdoptDeletion(_)
+            | Command::Retire(_) => item.entry().is_some(),
         }
     }
 

@@ -19,6 +19,7 @@ mod machine;
 mod network;
 mod operator;
 mod other_users;
+mod priorities;
 mod quiet;
 mod register;
 mod relays;
@@ -106,6 +107,7 @@ enum Event {
     Orders(Pid),
     Notices(Pid),
     Work(Pid),
+    Loaded(Pid),
     Register(Request),
     Ask(usize),
     Read(Question),
@@ -142,6 +144,7 @@ struct World<'a> {
     copies: Copies,
     ledger: ledger::Ledger,
     surplus: surplus::Surplus,
+    priorities: priorities::Priorities,
     story: Story,
     ending: Option<Ending>,
     narrates: bool,
@@ -183,6 +186,7 @@ impl<'a> World<'a> {
             copies: Copies::default(),
             ledger: ledger::Ledger::default(),
             surplus: Default::default(),
+            priorities: Default::default(),
             story: Story::default(),
             ending: None,
             narrates,
@@ -219,6 +223,7 @@ impl<'a> World<'a> {
         match event {
             Event::Boot(machine) => self.boot(machine),
             Event::Tick(life) => self.tick(life),
+            Event::Loaded(pid) => self.finish_loading(pid),
             Event::Input(life, input) => self.input(life, *input),
             Event::BlockingTask(life) => self.do_task(life),
             Event::Link(link) => self.deliver_message(link),
@@ -247,7 +252,7 @@ impl<'a> World<'a> {
             Event::Link(link) => link.to,
             Event::Notices(pid) => self.workers[*pid].machine,
             Event::Read(question) | Event::Answer(question) => question.agent.machine,
-            Event::Orders(pid) | Event::Work(pid) => return self.worker_wakes_at(*pid),
+            Event::Orders(pid) | Event::Work(pid) | Event::Loaded(pid) => return self.worker_wakes_at(*pid),
             Event::Channel(channel) => channel.machine,
             Event::Relay(relay) => self.relays[*relay].agent.machine,
             _ => return Duration::ZERO,
@@ -257,6 +262,9 @@ impl<'a> World<'a> {
     }
 
     fn worker_wakes_at(&self, pid: Pid) -> Duration {
+        if self.workers[pid].is_frozen && self.workers[pid].state.is_some() {
+            return self.now + Duration::from_millis(50);
+        }
         self.workers[pid].paused_until.max(self.next_slice(self.workers[pid].starved_until))
     }
 

@@ -253,6 +253,7 @@ impl World<'_> {
             Command::Resume { recompute: true, .. } => "recompute",
             Command::Cancel { .. } => "cancel",
             Command::Delete { .. } | Command::AdoptDeletion(_) => "delete",
+            Command::Retire(_) => "retire",
         };
         self.narrate(format_args!("request {request} to m{}: {what}", life.machine));
         self.tell(self.plan.cluster.latency, life, AgentInput::Command { request, command });
@@ -378,6 +379,7 @@ impl World<'_> {
         }
         self.review_builds();
         self.review_copies();
+        self.review_priorities();
         self.check_liveness();
         if !self.is_calm()
             || (self.is_settled() && self.replace_machines())

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, Settings};
+use tidewarp_checkpoint::{EpochId, Lineage, Outcome, Priority, RunId, Settings};
 use tidewarp_coordinator::Record;
 use tidewarp_messages::{Broadcast, Message, Poll, ToAgent, Work};
 
@@ -43,7 +43,9 @@ struct Allotment {
 /// Of an even number of runs ahead, the first wants the cluster to itself, though it uses only one machine.
 pub fn settings_of(plan: &Plan, run: RunId) -> Settings {
     let copies = plan.other_copies.filter(|_| run != RUN && !run.0.is_multiple_of(3));
-    let settings = Settings { copies: copies.unwrap_or(plan.settings.copies), ..plan.settings.clone() };
+    let priority = if run == RUN { plan.settings.priority } else { Priority::Normal };
+    let settings =
+        Settings { copies: copies.unwrap_or(plan.settings.copies), priority, ..plan.settings.clone() };
     if run.0 == plan.earlier_runs + 1 && plan.runs_ahead > 0 && plan.runs_ahead.is_multiple_of(2) {
         Settings { runs_at_once: Some(1), machines: Some(1), ..settings }
     } else {
@@ -57,9 +59,11 @@ fn started(record: &Record) -> impl Iterator<Item = &Entry> {
 
 impl World<'_> {
     pub(super) fn check_started_runs(&mut self, record: &Record) {
-        let count = started(record).count();
         let most_allotments = (self.machines.len() / 2).max(2);
         for entry in started(record) {
+            let count = started(record)
+                .filter(|it| self.priority_of(it.run()) == self.priority_of(entry.run()))
+                .count();
             let limit = settings_of(&self.plan, entry.run()).most_runs_at_once();
             assert!(
                 count <= limit.map_or(most_allotments, |it| it as usize),
@@ -85,6 +89,10 @@ impl World<'_> {
         let Some((record, own)) = self.register.record.as_ref().zip(self.register.entry()) else {
             return false;
         };
+        if !self.plan.settings.priority.is_normal() {
+            let is_outranked = |it: &Entry| self.priority_of(it.run()) > self.plan.settings.priority;
+            return record.runs.unfinished().any(is_outranked);
+        }
         // The limits are those that were asked for, so that a wrong one in the record cannot excuse itself.
         let limit_of = |entry: &Entry| settings_of(&self.plan, entry.run()).most_runs_at_once();
         let mut limits = started(record).chain([own]).filter_map(limit_of);
@@ -150,7 +158,9 @@ impl World<'_> {
             let is_lone = self.checker.run_of_epoch.values().all(|it| *it == run || is_over(it));
             assert!(!is_lone, "a lone run was not given {spare:?}");
             // A run that is cancelled and resumed is given a new allotment, perhaps before the record has shown the stop.
-            let may_be_new = self.checker.cancelled.contains(&run);
+            // So is one that has given way.
+            let may_be_new = self.checker.cancelled.contains(&run)
+                || self.priority_of(run) < self.priority_of(RUN).max(Priority::Normal);
             // A coordinator that is itself disturbed takes sound machines for lost, and then keeps them on probation.
             let were_left_out = latest
                 .get(&run)
@@ -195,8 +205,9 @@ impl World<'_> {
         let (own, latest) = (&self.checker.allotments.latest[&run], &self.checker.allotments.latest);
         let is_beside =
             |other: &&Allotment| other.coordinator == own.coordinator && other.polled.1 > own.began;
-        let earlier =
-            latest.values().filter(|other| other.began < own.began && other.is_given && own.is_given);
+        let peers =
+            latest.iter().filter(|(it, _)| self.priority_of(**it) == self.priority_of(run)).map(|(_, it)| it);
+        let earlier = peers.filter(|other| other.began < own.began && other.is_given && own.is_given);
         let mut apart = 0;
         for other in earlier.filter(is_beside) {
             let is_apart = own.machines.is_disjoint(&other.machines);

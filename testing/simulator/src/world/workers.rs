@@ -44,6 +44,8 @@ pub struct WorkerProcess {
     pub id: WorkerId,
     pub paused_until: Duration,
     pub starved_until: Duration,
+    /// By its own agent.
+    pub is_frozen: bool,
     pub relay: RelayId,
     agent: Life,
     inbox: Vec<(WorkerId, Vec<u8>)>,
@@ -76,7 +78,9 @@ impl WorkerProcess {
         let still_to_come = self.clock.now.saturating_sub(now);
         Usage {
             cpu: self.clock.busy_in_all.saturating_sub(still_to_come),
-            is_asleep: still_to_come.is_zero() && now >= self.paused_until.max(self.starved_until),
+            is_asleep: still_to_come.is_zero()
+                && !self.is_frozen
+                && now >= self.paused_until.max(self.starved_until),
             ..Usage::default()
         }
     }
@@ -183,7 +187,8 @@ impl IndexMut<Pid> for Workers {
 
 impl World<'_> {
     pub(super) fn start_worker(&mut self, agent: Life, assignment: Assignment) {
-        let relay = self.relay_for(agent, &assignment);
+        let (relay, loading) =
+            (self.relay_for(agent, &assignment), self.script.time_to_load(&assignment.settings));
         let (pid, machine) = (Pid(self.workers.processes.len() as u32), &mut self.machines[agent.machine]);
         let (epoch, id) = (assignment.epoch, assignment.worker);
         let (assignment, now) = (self.network.carry(assignment), self.now + self.rng.millis(1..30));
@@ -208,6 +213,7 @@ impl World<'_> {
             id,
             paused_until: Duration::ZERO,
             starved_until: machine.starved_until,
+            is_frozen: false,
             relay,
             agent,
             inbox: Vec::new(),
@@ -217,7 +223,11 @@ impl World<'_> {
             work_at: Duration::MAX,
             gives_way: false,
         });
-        self.drive(pid, |_, _| Rest::None);
+        if loading.is_zero() {
+            self.finish_loading(pid);
+        } else {
+            self.after(loading, Event::Loaded(pid));
+        }
         let machine = &self.machines[agent.machine];
         if self.now < machine.workers_crash_until.max(machine.workers_doomed_until) {
             self.kill_worker(pid);
@@ -226,6 +236,19 @@ impl World<'_> {
             self.notify(pid, AgentInput::Notice { epoch, worker, notice: Notice::OutOfMemory });
             self.kill_worker(pid);
         }
+    }
+
+    pub(super) fn finish_loading(&mut self, pid: Pid) {
+        self.drive(pid, |_, _| Rest::None);
+    }
+
+    pub(super) fn pause_workers(&mut self, machine: MachineId, epoch: EpochId, is_paused: bool) {
+        if is_paused {
+            self.check_pause(machine, epoch);
+        }
+        self.workers_on(machine, Some(epoch))
+            .into_iter()
+            .for_each(|pid| self.workers[pid].is_frozen = is_paused);
     }
 
     fn is_beside_another_run(&self, pid: Pid) -> bool {

@@ -124,6 +124,30 @@ fn queues_and_faults_are_counted_as_they_come_and_go() {
     (12..24).for_each(is_known_throughout::<[u64; 32]>);
 }
 
+#[test]
+fn a_state_that_is_far_too_large_is_not_built() {
+    let scenario = "phold = { lps = 100_000, start_events = 200, end = 1000 }";
+    let scenario = Scenario::new("test.toml", scenario, &[] as &[&str]).unwrap();
+    let simulation: Arc<dyn Simulation> = Arc::new(tidewarp_phold::Phold::from_scenario(&scenario).unwrap());
+    let assignment = Assignment {
+        epoch: Default::default(),
+        worker: 0,
+        slot: 0,
+        scenario: Default::default(),
+        settings: Settings { memory: BUDGET, ..Settings::default() },
+        gvt: 0,
+        machines: vec![("here".into(), 2)],
+        owners: vec![0; simulation.spec().tiles() as usize],
+        saved_tiles: None,
+        workers_beside: 0,
+        is_wary: false,
+    };
+    let (catalog, mut heap): (Catalog, _) = (Arc::new(move |_| Ok(simulation.clone())), Account::default());
+    let mut worker = heap.charge(|| Worker::new(assignment, &catalog, &mut Clock).unwrap());
+    assert!(matches!(worker.poll_output(), Some(WorkerOutput::Notice(Notice::NoRoom(_)))));
+    assert!(heap.peak as u64 <= BUDGET * 5 / 2, "{}", heap.peak);
+}
+
 /// The run would then shed tiles, or stop.
 #[test]
 fn a_state_that_outgrows_the_budget_in_one_tick_is_measured_in_time() {

@@ -18,6 +18,7 @@ mod offered;
 mod orders;
 mod pacing;
 mod patience;
+mod priorities;
 mod rarities;
 mod regressions;
 mod relays;

@@ -148,6 +148,7 @@ impl Driver {
                 AgentOutput::Go(epoch) => io.workers.go(epoch),
                 AgentOutput::Poll(epoch, poll) => io.workers.poll(epoch, &poll),
                 AgentOutput::StopWorkers { epoch, has_failed } => io.workers.stop(epoch, has_failed),
+                AgentOutput::PauseWorkers { epoch, is_paused } => io.workers.pause(epoch, is_paused),
                 AgentOutput::TryWorker => {
                     // To start a process is to wait until it has had a core.
                     let trial = io.transfer.spawn(trial::try_worker());

@@ -219,7 +219,11 @@ impl Api {
         patch.laid_over(&own).map(|it| (Some(it), as_of)).map_err(Failure::bad_input)
     }
 
-    async fn command(&self, command: Command, request: &BufferedRequest) -> Result<Response, Failure> {
+    pub(super) async fn command(
+        &self,
+        command: Command,
+        request: &BufferedRequest,
+    ) -> Result<Response, Failure> {
         let attempt = || async { self.try_command(&command, request).await.map(Some) };
         Ok(search(request, attempt).await.expect("every attempt gives an answer"))
     }

@@ -2,9 +2,11 @@
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::Response;
 use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_api::{AgentStatus, Declaration};
 use tidewarp_checkpoint::Address;
+use tidewarp_messages::Command;
 use tokio::time::timeout;
 
 use super::commands::json;
@@ -12,12 +14,16 @@ use super::peers::BufferedRequest;
 use super::{Api, Failure, Shared};
 use crate::agent::is_named;
 
-const MOST_DEAD_GUESTS: usize = 1000;
-
 /// For a client that must bring etcd back before it can ask for a run's cancels.
 pub(super) async fn declare(State(api): Shared, request: BufferedRequest) -> Result<StatusCode, Failure> {
     let Declaration { dead } = json(&request.body)?;
     api.declare_dead(dead, &request).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+pub(super) async fn retire(State(api): Shared, request: BufferedRequest) -> Result<Response, Failure> {
+    let Declaration { dead } = json(&request.body)?;
+    let machines = api.declare_dead(dead, &request).await?;
+    api.command(Command::Retire(machines), &request).await
 }
 
 impl Api {
@@ -28,7 +34,7 @@ impl Api {
         request: &BufferedRequest,
     ) -> Result<Vec<Address>, Failure> {
         let identity = &self.context.identity;
-        if dead.len() > identity.hosts.len() + MOST_DEAD_GUESTS {
+        if dead.len() > identity.hosts.len() + Declaration::MOST_GUESTS {
             return Err(Failure::bad_input("`dead` names far more machines than the cluster has"));
         }
         let hosts: Vec<usize> = dead.iter().filter_map(|name| identity.position_of(name)).collect();

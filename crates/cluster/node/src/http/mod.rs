@@ -105,6 +105,8 @@ fn router(api: Arc<Api>) -> Router {
     let guarded = Router::new()
         .route("/lineage", get(results::lineage))
         .route("/dead", post(dead::declare))
+        .route("/retire", post(dead::retire))
+        .route("/cluster", get(watching::cluster))
         .route("/runs", get(results::list))
         .route("/runs/{run}", get(results::status).put(commands::submit).delete(commands::delete))
         .route("/runs/{run}/cancel", post(commands::cancel))

@@ -1,4 +1,4 @@
-//! The live view of a run and of this agent. None of it is saved or promised.
+//! The live view of a run, of the cluster and of this agent. None of it is saved or promised.
 
 use axum::extract::{Query, State};
 use axum::response::{Html, IntoResponse, Response};
@@ -41,6 +41,18 @@ pub(super) async fn agent(State(api): Shared) -> Json<AgentStatus> {
         coordinator,
         hosts: api.context.identity.hosts.clone(),
     })
+}
+
+pub(super) async fn cluster(State(api): Shared, request: BufferedRequest) -> Result<Response, Failure> {
+    if let Some(response) = api.pass_on(&request).await? {
+        return Ok(response);
+    }
+    let turn = api.budget.answers.turn(Source::Here, Size::Any).await?;
+    let extension = Extension(turn.clone());
+    let status = api.context.agent.inspect(move |agent| turn.during(|| agent.cluster_status())).await;
+    let status =
+        status.ok_or_else(|| Failure::unsure("the coordinator is new, and has yet to hear the machines"))?;
+    Ok((extension, Json(status)).into_response())
 }
 
 pub(super) async fn overview(

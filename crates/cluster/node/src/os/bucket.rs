@@ -386,7 +386,14 @@ impl Storage for Bucket {
     }
 
     fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
-        self.wait(self.store.get_range(&self.path(name), 0..bytes as u64))
+        let path = self.path(name);
+        // An empty object has no range to give, which S3 answers with 416.
+        self.wait(self.store.get_range(&path, 0..bytes as u64)).or_else(|error| {
+            match self.wait(self.store.head(&path)) {
+                Ok(object) if object.size == 0 => Ok(Bytes::new()),
+                _ => Err(error),
+            }
+        })
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

@@ -6,7 +6,11 @@ use std::{io, thread};
 
 use bytesize::ByteSize;
 use reqwest::Url;
+use tidewarp_agent::AgentInput;
+use tidewarp_telemetry::DiskRoom;
 use tokio::sync::watch;
+
+use crate::agent::Handle;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// However large the disk, this much is enough.
@@ -71,6 +75,16 @@ pub(crate) fn watch(data: &Path, store: Option<&str>) -> io::Result<Watch> {
         }
     })?;
     Ok(receiver)
+}
+
+/// Keeps the agent told, for its heartbeats.
+pub(crate) async fn report(mut watch: Watch, agent: Handle) {
+    let told =
+        |it: Room| DiskRoom { free_bytes: it.free_bytes, bytes: it.bytes, is_nearly_full: it.is_short() };
+    while watch.changed().await.is_ok() {
+        let room = watch.borrow_and_update().map(told);
+        agent.tell(AgentInput::Room(room)).await;
+    }
 }
 
 /// The margin at the last warning. Checkpoints come and go, and must not bring one each.

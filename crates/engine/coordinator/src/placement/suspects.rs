@@ -70,7 +70,7 @@ impl Suspects {
         let strike = if self.failures_in_a_row > MANY_FAILURES { MOST_POINTS } else { STRIKE };
         for &(machine, source) in troubles {
             match source {
-                TroubleSource::Link | TroubleSource::Input => {}
+                TroubleSource::Link | TroubleSource::Input | TroubleSource::State => {}
                 TroubleSource::Channel(peer) => {
                     self.strike(machine, BROKEN_CHANNEL / 2);
                     self.strike(peer, BROKEN_CHANNEL);

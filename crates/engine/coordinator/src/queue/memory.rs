@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewarp_checkpoint::{Address, Demand, RunId, Settings};
+use tidewarp_checkpoint::{Address, RunId, Settings};
 
-use super::{Means, Pool, size_class};
+use super::{Class, Means, Pool, Wish};
 
 /// What a run's workers may take on each of its machines.
 #[derive(Clone, Copy)]
@@ -13,7 +13,7 @@ pub struct Claim {
     workers: Option<u32>,
     bytes_each: u64,
     /// Its class, if it takes an allotment. Those of one class lie apart.
-    class: Option<u32>,
+    class: Option<Class>,
 }
 
 #[derive(Default)]
@@ -25,18 +25,27 @@ pub struct Reservations {
 }
 
 impl Reservations {
-    pub fn claim(&self, run: RunId, demand: Demand, settings: &Settings, machines: usize) -> Claim {
+    pub fn claim(&self, run: RunId, demand: Wish, settings: &Settings, machines: usize) -> Claim {
         let workers = settings.workers.map(|all| all.div_ceil(machines.max(1) as u32));
         let bytes_each = if self.solitary.contains(&run) { u64::MAX } else { settings.memory };
-        Claim { workers, bytes_each, class: demand.runs_at_once.is_none().then(|| size_class(demand)) }
+        Claim { workers, bytes_each, class: demand.runs_at_once.is_none().then(|| demand.class()) }
     }
 
     pub fn reserve(&mut self, run: RunId, claim: Claim, machines: Vec<Address>) {
         self.claims.insert(run, (claim, machines));
     }
 
-    pub fn release(&mut self, run: RunId) {
-        self.claims.remove(&run);
+    /// Gives the machines that it had.
+    pub fn release(&mut self, run: RunId) -> Vec<Address> {
+        self.claims.remove(&run).map_or(Vec::new(), |(_, machines)| machines)
+    }
+
+    pub fn machines_of(&self, run: RunId) -> &[Address] {
+        self.claims.get(&run).map_or(&[], |(_, machines)| machines)
+    }
+
+    pub fn has_one_worker(&self, run: RunId) -> bool {
+        self.claims.get(&run).is_some_and(|(claim, machines)| claim.workers == Some(1) && machines.len() == 1)
     }
 
     /// The machines on which the run would be alone, or would fit beside the others.

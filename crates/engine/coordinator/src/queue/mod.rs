@@ -1,20 +1,25 @@
 //! Which runs may have workers, and on which machines.
 //!
-//! The queue itself is the catalog's list of unfinished runs. Runs are put in classes by size, and each class is served in order and
-//! apart from the others. So a small run does not wait for a large one, and no stream of small ones can hold up a large one.
+//! The queue itself is the catalog's list of unfinished runs. Runs are put in classes by priority and size, and each class is served in order and
+//! apart from the others of its priority. So a small run does not wait for a large one, and no stream of small ones can hold up a large one.
 //!
 //! A run wastes less of a few machines than of many. So runs that set no limit of their own each get an *allotment* of the
 //! machines, which no other of their class has.
 //!
-//! Runs share a machine only if its memory holds all their workers' budgets. No later run passes one that waits for memory.
+//! Runs share a machine only if its memory holds all their workers' budgets. No later run passes one that waits for memory,
+//! unless it has a higher priority.
 
 mod memory;
+mod priority;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use memory::Reservations;
-use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, RunId, Settings};
+pub use priority::GiveWay;
+use priority::Precedence;
+use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, Priority, RunId, Settings};
 use tidewarp_messages::validation::MOST_WORKERS_ON_A_MACHINE;
 
 use super::roster::Roster;
@@ -27,15 +32,32 @@ const FEWEST_MACHINES: u32 = 2;
 /// With a quarter more, the main job still fits the default budget, but its tiles keep moving to make room.
 const LPS_FOR_A_CORE: u32 = 100_000;
 
-/// The classes end at 4,096, 65,536 and 1,048,576 LPs.
-fn size_class(demand: Demand) -> u32 {
-    demand.lps.max(1).ilog(16).clamp(2, 5)
+/// What the queue goes by.
+#[derive(Clone, Copy)]
+struct Wish {
+    lps: u32,
+    runs_at_once: Option<u32>,
+    priority: Priority,
+}
+
+type Class = (Priority, u32);
+
+impl Wish {
+    fn of(Demand { lps, runs_at_once, .. }: Demand, priority: Priority) -> Self {
+        Self { lps, runs_at_once, priority }
+    }
+
+    /// The sizes end at 4,096, 65,536 and 1,048,576 LPs.
+    fn class(self) -> Class {
+        (self.priority, self.lps.max(1).ilog(16).clamp(2, 5))
+    }
 }
 
 /// The machines that are fit to run workers.
 #[derive(Default)]
 pub struct Pool(BTreeMap<Address, Means>);
 
+#[derive(Clone, Copy)]
 struct Means {
     cores: u32,
     memory_bytes: u64,
@@ -69,7 +91,7 @@ impl Pool {
         self.0.values().map(|it| it.cores).sum()
     }
 
-    fn least_allotment(&self, demand: Demand) -> u32 {
+    fn least_allotment(&self, demand: Wish) -> u32 {
         let cores = self.cores();
         let for_memory = (demand.lps / LPS_FOR_A_CORE).div_ceil((cores / self.machines().max(1)).max(1));
         self.machines().div_ceil(MOST_ALLOTMENTS).max(FEWEST_MACHINES).max(for_memory)
@@ -93,15 +115,16 @@ pub struct Queue {
     /// Runs whose jobs wait for something that they lack. Nobody waits behind those either.
     aside: BTreeSet<RunId>,
     memory: Reservations,
-    /// The oldest run that only lacks memory.
-    first_for_memory: Option<RunId>,
+    precedence: Precedence,
+    /// The first run that only lacks memory.
+    first_for_memory: Option<(RunId, Priority)>,
     /// Since when each run has kept finding that its state has no room. It may save a checkpoint before it finds that, and may
     /// go back to the queue afterwards, and neither gives it a new patience. Each has the most machines that were too few.
     pub without_room_since: BTreeMap<RunId, (Duration, usize)>,
 }
 
 struct Started {
-    demand: Demand,
+    demand: Wish,
     /// `None` if another coordinator started the run, until its manifest has been read.
     allotment: Option<u32>,
 }
@@ -112,26 +135,44 @@ impl Queue {
     }
 
     /// Starts each of these queued runs that may start, and gives those.
-    pub fn serve(&mut self, mut queued: Vec<Entry>, record: &mut Record, pool: &Pool) -> Vec<Entry> {
+    pub fn serve(
+        &mut self,
+        now: Duration,
+        mut queued: Vec<Entry>,
+        record: &mut Record,
+        pool: &Pool,
+    ) -> Vec<Entry> {
         let goes_on = |&run: &RunId| record.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
         self.memory.solitary.retain(goes_on);
         self.without_room_since.retain(|run, _| goes_on(run));
         self.first_for_memory = None;
+        self.precedence.review(now, record);
+        queued.sort_by_key(|entry| Reverse(self.priority_of(entry)));
         queued.retain(|entry| {
-            let run = entry.run();
-            let turn = self.turn_of(run, entry.demand, record, pool).filter(|_| !self.at_end.contains(&run));
+            let (run, wish) = (entry.run(), self.wish_of(entry));
+            let turn = self.turn_of(run, wish, record, pool).filter(|_| !self.at_end.contains(&run));
             let Some(settings) = turn.map(|_| settings_of(entry)) else { return false };
             match self.offer(run, entry.demand, &settings, record, pool) {
                 Offer::Allotment(allotment) => {
                     self.start(run, entry.demand, &settings, Some(allotment), Vec::new());
                     record.enter(Entry { turn: Turn::Started, ..entry.clone() });
                 }
-                Offer::NoMemory => self.first_for_memory = Some(run),
+                Offer::NoMemory => self.first_for_memory = Some((run, wish.priority)),
                 Offer::NotItsTurn => {}
             }
             self.started.contains_key(&run)
         });
+        self.precedence.giving_way = self.in_the_way();
+        if let Some(entry) = self.first_for_memory.and_then(|(run, _)| record.entry(run)) {
+            let (runs, why) =
+                (self.to_make_room_for(entry, pool), GiveWay { to: entry.run(), needs_memory: true });
+            self.precedence.giving_way.extend(runs.into_iter().map(|run| (run, why)));
+        }
         queued
+    }
+
+    fn wish_of(&self, entry: &Entry) -> Wish {
+        Wish::of(entry.demand, self.priority_of(entry))
     }
 
     pub fn offer(
@@ -142,22 +183,33 @@ impl Queue {
         record: &Record,
         pool: &Pool,
     ) -> Offer {
-        let Some(allotment) = self.turn_of(run, demand, record, pool) else { return Offer::NotItsTurn };
+        let demand = Wish::of(demand, settings.priority);
+        let Some((allotment, open)) = self.turn_of(run, demand, record, pool) else {
+            return Offer::NotItsTurn;
+        };
         let wanted = settings.machines.unwrap_or(allotment).min(pool.machines()) as usize;
-        let roomy = self.memory.with_room(run, self.memory.claim(run, demand, settings, wanted), pool).len();
+        if wanted > open.0.len() {
+            return Offer::NotItsTurn;
+        }
+        let roomy = self.memory.with_room(run, self.memory.claim(run, demand, settings, wanted), &open).len();
         if roomy < wanted { Offer::NoMemory } else { Offer::Allotment(allotment) }
     }
 
-    /// The allotment that a run may start with, if its turn has come.
-    fn turn_of(&self, run: RunId, demand: Demand, record: &Record, pool: &Pool) -> Option<u32> {
+    /// The allotment that a run may start with, if its turn has come, and the machines that it may choose from.
+    fn turn_of(&self, run: RunId, demand: Wish, record: &Record, whole: &Pool) -> Option<(u32, Pool)> {
         let mut queued = record.unfinished().filter(|entry| {
             entry.is_queued()
-                && size_class(entry.demand) == size_class(demand)
+                && self.wish_of(entry).class() == demand.class()
                 && (entry.run() == run || !self.may_be_passed(entry.run()))
         });
         if queued.next().is_some_and(|first| first.run() != run)
-            || self.first_for_memory.is_some_and(|it| it != run)
+            || self.first_for_memory.is_some_and(|(it, priority)| it != run && priority >= demand.priority)
         {
+            return None;
+        }
+        let pool = self.open_to(demand.priority, whole);
+        let is_confined = pool.machines() < whole.machines();
+        if is_confined && demand.runs_at_once.is_none() && pool.machines() < whole.least_allotment(demand) {
             return None;
         }
         let limits = self.class_of(demand).map(|other| other.demand).chain([demand]);
@@ -167,25 +219,45 @@ impl Queue {
             limits.filter_map(|demand| demand.runs_at_once).map(in_this_pool).min().unwrap_or(u32::MAX);
         let room = limit.saturating_sub(self.class_of(demand).count() as u32);
         let waiting = 1 + queued.take_while(|entry| entry.demand.runs_at_once.is_none()).count() as u32;
-        match demand.runs_at_once {
-            _ if room == 0 => None,
-            Some(_) => Some(ALL_MACHINES),
-            None => self.even_allotment(demand, waiting.min(room), pool),
+        let most = if is_confined { pool.machines() } else { ALL_MACHINES };
+        let allotment = match demand.runs_at_once {
+            _ if room == 0 => return None,
+            Some(_) => ALL_MACHINES,
+            None => self.even_allotment(demand, waiting.min(room), &pool)?.min(most),
+        };
+        Some((allotment, pool))
+    }
+
+    /// The queued runs of its class or of a lower priority, and all while one waits for memory.
+    pub fn kept_waiting_by<'a>(&'a self, run: RunId, record: &'a Record) -> impl Iterator<Item = &'a Entry> {
+        let class = record.entry(run).map(|entry| self.wish_of(entry).class());
+        let others = record.unfinished().filter(move |it| it.is_queued() && it.run() != run);
+        let is_behind = move |its: Class| class.is_some_and(|own| its == own || its.0 < own.0);
+        others.filter(move |it| self.first_for_memory.is_some() || is_behind(self.wish_of(it).class()))
+    }
+
+    /// For an operator, of a run that is queued.
+    pub fn why_queued(&self, entry: &Entry) -> String {
+        let priority = self.priority_of(entry);
+        match (self.first_for_memory, self.above(priority).next()) {
+            _ if self.may_be_passed(entry.run()) => "it lacks machines or pieces".into(),
+            (Some((first, _)), _) if first == entry.run() => "too few machines have the memory free".into(),
+            (Some((first, its)), _) if its >= priority => format!("run {first} waits for memory before it"),
+            (_, Some(higher)) => format!("run {higher} has a higher priority"),
+            _ => "it waits for its turn".into(),
         }
     }
 
-    /// The queued runs of its class, and all while one waits for memory.
-    pub fn kept_waiting_by<'a>(&'a self, run: RunId, record: &'a Record) -> impl Iterator<Item = &'a Entry> {
-        let class = record.entry(run).map(|entry| size_class(entry.demand));
-        let others = record.unfinished().filter(move |it| it.is_queued() && it.run() != run);
-        others.filter(move |it| self.first_for_memory.is_some() || Some(size_class(it.demand)) == class)
+    /// Those with its workers.
+    pub fn machines_of(&self, run: RunId) -> &[Address] {
+        self.memory.machines_of(run)
     }
 
     /// Cuts the runs into as few waves as will fit, all of about one size, and divides the machines within a wave.
     ///
     /// The runs of a wave end at very different moments. So machines are handed on as they come free, and in allotments no
     /// larger than those in use, or some run of the last wave would be left without.
-    fn even_allotment(&self, demand: Demand, waiting: u32, pool: &Pool) -> Option<u32> {
+    fn even_allotment(&self, demand: Wish, waiting: u32, pool: &Pool) -> Option<u32> {
         let in_use = || self.class_of(demand).map(|other| other.allotment.unwrap_or(ALL_MACHINES));
         let (free, least) =
             (in_use().fold(pool.machines(), u32::saturating_sub), pool.least_allotment(demand));
@@ -198,10 +270,12 @@ impl Queue {
         Some(if free < even + least { free } else { even }).filter(|_| free >= least)
     }
 
-    /// Whether a run has started, and is given a new limit that those of its class exceed.
-    pub fn loses_turn(&self, run: RunId, demand: Demand) -> bool {
-        self.started.get(&run).is_some_and(|it| it.demand.runs_at_once != demand.runs_at_once)
-            && demand.runs_at_once.is_some_and(|limit| self.class_of(demand).count() > limit as usize)
+    /// Whether a run has started, and is given another priority, or a new limit that those of its class exceed.
+    pub fn loses_turn(&self, run: RunId, demand: Demand, priority: Priority) -> bool {
+        let (Some(old), demand) = (self.started.get(&run), Wish::of(demand, priority)) else { return false };
+        old.demand.priority != priority
+            || old.demand.runs_at_once != demand.runs_at_once
+                && demand.runs_at_once.is_some_and(|limit| self.class_of(demand).count() > limit as usize)
     }
 
     /// The allotment of a run that has started. `planned` is what its manifest says.
@@ -229,7 +303,9 @@ impl Queue {
         allotment: Option<u32>,
         machines: Vec<Address>,
     ) {
+        let demand = Wish::of(demand, settings.priority);
         self.started.insert(run, Started { demand, allotment });
+        self.precedence.giving_way.remove(&run);
         self.aside.remove(&run);
         self.memory.reserve(run, self.memory.claim(run, demand, settings, machines.len()), machines);
     }
@@ -240,9 +316,12 @@ impl Queue {
     }
 
     pub fn end(&mut self, run: RunId) {
-        self.started.remove(&run);
+        let machines = self.memory.release(run);
+        if let Some(started) = self.started.remove(&run) {
+            self.precedence.note_end(started.demand.priority, machines);
+        }
+        self.precedence.giving_way.remove(&run);
         self.aside.remove(&run);
-        self.memory.release(run);
     }
 
     fn may_be_passed(&self, run: RunId) -> bool {
@@ -257,7 +336,7 @@ impl Queue {
         self.memory.solitary.insert(run);
     }
 
-    /// Says of each machine whether it is among the `wanted` that have the memory and that the fewest other runs use, those of
+    /// Says of each machine whether it is among the `wanted` that no run of a higher priority has, that have the memory and that the fewest other runs use, those of
     /// the run's own class counting first. Of equals, the run keeps those that hold its state, and then takes the emptiest disks.
     pub fn choose_machines(
         &self,
@@ -266,10 +345,12 @@ impl Queue {
         wanted: usize,
         pool: &Pool,
     ) -> Vec<bool> {
-        let (run, demand) = (manifest.run(), Demand::of(&manifest.spec, &manifest.settings));
+        let run = manifest.run();
+        let demand = Wish::of(Demand::of(&manifest.spec, &manifest.settings), manifest.settings.priority);
+        let open = self.open_to(demand.priority, pool);
         let roomy =
             self.memory.with_room(run, self.memory.claim(run, demand, &manifest.settings, wanted), pool);
-        let is_of_class = |other: &RunId| size_class(self.started[other].demand) == size_class(demand);
+        let is_of_class = |other: &RunId| self.started[other].demand.class() == demand.class();
         let own: BTreeSet<_> = manifest.state.iter().map(|state| &state.machine).collect();
         let mut ranks: Vec<usize> = (0..machines.len()).collect();
         ranks.sort_by_cached_key(|&rank| {
@@ -277,6 +358,7 @@ impl Queue {
             let fullness = pool.0.get(machine).map(|it| it.fullness);
             let is_full = fullness.is_some() && !roomy.contains(machine);
             (
+                fullness.is_some() && !open.0.contains_key(machine),
                 is_full,
                 others().filter(is_of_class).count(),
                 others().count(),
@@ -289,8 +371,8 @@ impl Queue {
         is_chosen
     }
 
-    fn class_of(&self, demand: Demand) -> impl Iterator<Item = &Started> {
-        self.started.values().filter(move |other| size_class(other.demand) == size_class(demand))
+    fn class_of(&self, demand: Wish) -> impl Iterator<Item = &Started> {
+        self.started.values().filter(move |other| other.demand.class() == demand.class())
     }
 }
 

@@ -17,6 +17,7 @@ struct Rig {
     queue: Queue,
     record: Record,
     pool: Pool,
+    now: Duration,
 }
 
 impl Rig {
@@ -35,6 +36,7 @@ impl Rig {
         Self {
             queue: Queue::default(),
             record,
+            now: Duration::ZERO,
             pool: Pool(
                 (0..machines)
                     .map(|it| {
@@ -51,7 +53,7 @@ impl Rig {
     /// Starts every run that may start, and gives their allotments.
     fn serve(&mut self) -> Vec<u32> {
         let queued: Vec<_> = self.record.unfinished().filter(|it| it.is_queued()).cloned().collect();
-        let started = self.queue.serve(queued, &mut self.record, &self.pool);
+        let started = self.queue.serve(self.now, queued, &mut self.record, &self.pool);
         started.iter().filter_map(|it| self.queue.started[&it.run()].allotment).collect()
     }
 
@@ -231,4 +233,58 @@ fn a_run_takes_the_emptier_disks() {
     let rig = Rig::new(3, &[]);
     let machines = Vec::from_iter(rig.pool.0.keys());
     assert_eq!(rig.queue.choose_machines(&manifest(1, 0), &machines, 2, &rig.pool), [false, true, true]);
+}
+
+impl Rig {
+    fn ask(&mut self, run: u64, settings: Settings) {
+        self.alter(run, |it| it.detail = Detail::Settings(SavedSettings::of(&settings)));
+    }
+
+    /// As an epoch does for a run that has started.
+    fn place(&mut self, run: u64, machines: std::ops::Range<u32>) {
+        let entry = self.record.entry(RunId(run)).unwrap();
+        let (count, machines) = (machines.len() as u32, machines.map(|it| it.to_string().into()).collect());
+        self.queue.start(RunId(run), entry.demand, &settings_of(entry), Some(count), machines);
+    }
+
+    fn giving_way(&self) -> Vec<(u64, bool)> {
+        self.queue.precedence.giving_way.iter().map(|(run, why)| (run.0, why.needs_memory)).collect()
+    }
+}
+
+#[test]
+fn only_the_runs_on_an_urgent_runs_machines_give_way_and_they_wait_a_little_after_its_end() {
+    let mut rig = Rig::new(4, &[TOWN, TOWN, at_once(2)]);
+    rig.queue.at_end.insert(RunId(2));
+    assert_eq!(rig.serve(), [2, 2]);
+    [(0, 0..2), (1, 2..4)].into_iter().for_each(|(run, machines)| rig.place(run, machines));
+    rig.queue.at_end.clear();
+    rig.ask(2, Settings { priority: Priority::Urgent, machines: Some(1), ..Settings::default() });
+    assert_eq!(rig.serve().len(), 1);
+    rig.place(2, 3..4);
+    assert_eq!((rig.serve(), rig.giving_way()), (vec![], vec![(1, false)]));
+
+    rig.queue.end(RunId(1));
+    rig.alter(1, |it| it.turn = Turn::Queued);
+    assert_eq!((rig.serve(), rig.serve_after(2)), (vec![], vec![]));
+    rig.now += Duration::from_secs(2);
+    assert_eq!(rig.serve(), [2]);
+}
+
+#[test]
+fn runs_of_one_worker_are_ended_for_an_urgent_runs_memory_only_as_far_as_that_is_needed() {
+    let stretch = at_once(Settings::ONE_FOR_EACH_CORE);
+    let mut rig = Rig::new(2, &[stretch, stretch, stretch, stretch, TOWN]);
+    rig.queue.at_end.insert(RunId(4));
+    for (run, machine) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
+        rig.ask(run, Settings::default().for_one_core(if machine == 0 { 3 << 30 } else { 1 << 30 }));
+        rig.alter(run, |it| it.turn = Turn::Started);
+        rig.place(run, machine..machine + 1);
+    }
+    rig.queue.at_end.clear();
+    rig.ask(4, Settings { priority: Priority::Urgent, memory: 2 << 30, ..Settings::default() });
+    assert_eq!((rig.serve(), rig.giving_way()), (vec![], vec![(0, true)]));
+    assert_eq!(rig.serve_after(0), [ALL_MACHINES]);
+    rig.place(4, 0..2);
+    assert_eq!((rig.serve(), rig.giving_way()), (vec![], vec![(1, false), (2, false), (3, false)]));
 }

@@ -110,8 +110,8 @@ impl Layout {
             groups.add(&to);
             keepers.extend(to.iter().cloned());
             // A draining machine has no work to disturb, so it can send much faster than the other holders.
-            let source =
-                holders.iter().find(|it| roster.is_draining(it)).unwrap_or(&holders[turn % holders.len()]);
+            let in_turn = holders.iter().cycle().skip(turn % holders.len()).take(holders.len());
+            let source = in_turn.min_by_key(|it| (able.slow.contains(it), !roster.is_draining(it)))?;
             gainers
                 .extend(to.iter().filter(|it| !holders.contains(it)).map(|it| (it.clone(), source.clone())));
             if to != *group || holders.len() < group.len() {

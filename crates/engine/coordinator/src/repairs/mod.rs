@@ -121,9 +121,17 @@ enum Finding {
 impl Repairs {
     /// At least as many as there are, or at least one.
     pub fn runs_in_breach(&self, roster: &Roster) -> usize {
-        let is_unsure =
-            self.sweep.is_some() || self.changes_seen != roster.detector.changes || !self.changed.is_empty();
-        self.cases.len().max(is_unsure.into())
+        self.cases.len().max((self.is_unsure(roster) || !self.changed.is_empty()).into())
+    }
+
+    /// Whether some run has yet to be looked at since the machines last changed.
+    pub fn is_unsure(&self, roster: &Roster) -> bool {
+        self.sweep.is_some() || self.changes_seen != roster.detector.changes
+    }
+
+    /// Those that lack more than spare manifests, each with the copies of its worst piece.
+    pub fn short_runs(&self) -> impl Iterator<Item = (RunId, usize)> {
+        self.cases.iter().filter(|(_, case)| !case.priority.0).map(|(&run, case)| (run, case.priority.1))
     }
 
     /// Those that pieces are on their way to.

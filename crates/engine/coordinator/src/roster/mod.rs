@@ -1,6 +1,7 @@
 //! The machines that the coordinator knows of, and what each has last said. The detector judges which are up.
 
 mod disks;
+mod health;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use disks::Disk;
 pub use disks::Holders;
-use tidewarp_checkpoint::{Absent, Address, EpochId, RunId};
+use tidewarp_checkpoint::{Address, EpochId, RunId};
 use tidewarp_messages::copysets::{Site, Spread};
 use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, Trouble, timing};
 use tidewarp_model::Time;
@@ -236,20 +237,6 @@ impl Roster {
     /// In the order of the list of hosts, and then by name, so that copysets change as little as they can.
     pub fn alive(&self) -> Vec<(&Address, &AgentHeartbeat)> {
         self.known().filter_map(|machine| Some((machine, self.heartbeat(machine)?))).collect()
-    }
-
-    /// The machines that cannot take part, each with the reason if it is alive.
-    pub fn absent(&self) -> Absent {
-        let describe = |address: &Address| match self.heartbeat(address) {
-            None => Some(address.clone()),
-            Some(heartbeat) => {
-                let fault = heartbeat.disk_fault.as_ref().map(|fault| format!("disk: {fault}"));
-                let ailment = self.ailment_of(address).map(|ailment| ailment.to_string());
-                let drain = heartbeat.is_draining().then(|| "it is draining".into());
-                drain.or(fault).or(ailment).map(|why| format!("{address} ({why})").into())
-            }
-        };
-        Absent(self.known().filter_map(describe).collect())
     }
 
     pub fn highest_epoch(&self) -> EpochId {

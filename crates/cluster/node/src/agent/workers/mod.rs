@@ -150,6 +150,21 @@ impl Workers {
         pids.filter_map(usage).collect()
     }
 
+    /// One that is making something for the machine's shelf goes on meanwhile, since the run that it gives way to may wait for that.
+    pub(crate) fn pause(&self, epoch: EpochId, is_paused: bool) {
+        use rustix::process::{Pid, Signal, kill_process};
+        let Some(group) = self.groups.get(&epoch) else { return };
+        for (&pid, &(_, worker)) in self.agent.worker_pids.lock().iter().filter(|(_, it)| it.0 == epoch) {
+            let signal = if is_paused && !group.process.supply.is_making(worker) {
+                Signal::STOP
+            } else {
+                Signal::CONT
+            };
+            // If it has just ended, that is reported in its own way.
+            Pid::from_raw(pid as i32).map(|pid| kill_process(pid, signal));
+        }
+    }
+
     pub(crate) fn stop(&mut self, epoch: EpochId, has_failed: bool) {
         if let Reach::Relay(doors, _) = &self.site.reach {
             doors.close(epoch);

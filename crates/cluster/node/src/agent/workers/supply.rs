@@ -103,6 +103,12 @@ impl Supply {
         is_awaiting_rows || is_making || awaits_another_run || self.has_just_served(worker)
     }
 
+    /// Whether it has something on the shelf locked, or is about to.
+    pub(super) fn is_making(&self, worker: WorkerId) -> bool {
+        let errand = self.errand(worker);
+        errand.making_since.is_some() || errand.is_awaiting_maker
+    }
+
     async fn serve(&self, worker: WorkerId, mut socket: UnixStream) -> io::Result<()> {
         // Making one thing may need another. If the worker ends meanwhile, a sibling that waits takes its place.
         let mut making: Vec<(Instant, OwnedMutexGuard<Stock>)> = Vec::new();

@@ -1,0 +1,82 @@
+//! An urgent run has the machines, and the others lose nothing by it.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Priority, Settings};
+use tidewarp_simulator::{
+    FIRST_SEED_OF_PRIORITIES, Fault, Mark, Plan, PlannedFault, Script, Story, Unscripted, simulate,
+};
+
+use crate::wire::{finish, quiet_plan};
+
+/// Each run takes about half a minute. The others have the normal priority.
+fn plan(seed: u64, priority: Priority, faults: &[Fault]) -> Plan {
+    let mut plan = quiet_plan(seed);
+    (plan.cluster.work_time, plan.settings.priority) = (Duration::from_millis(3), priority);
+    plan.settings.checkpoint_interval = Some(Duration::from_secs(20));
+    let planned =
+        |&fault| PlannedFault { after: None, delay: Duration::from_secs(3), fault, may_follow_finish: false };
+    plan.faults = faults.iter().map(planned).collect();
+    plan
+}
+
+fn times(story: &Story, mark: Mark) -> u64 {
+    story.marks.get(&mark).copied().unwrap_or(0)
+}
+
+#[test]
+fn a_run_gives_way_between_its_checkpoints_and_goes_on_from_there() {
+    for seed in 0..3 {
+        let story = finish(plan(seed, Priority::Low, &[Fault::OtherRun]), &mut Unscripted);
+        assert_eq!(times(&story, Mark::WentOnAfterGivingWay), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_urgent_run_ends_about_as_soon_behind_a_queue_as_alone_whether_or_not_two_runs_fit_in_memory() {
+    for (seed, memory_bytes) in [(0, 8 << 30), (1, 24 << 20)] {
+        let took = |runs_ahead| {
+            let mut plan = plan(seed, Priority::Urgent, &[Fault::OtherRun]);
+            (plan.runs_ahead, plan.cluster.memory_bytes) = (runs_ahead, memory_bytes);
+            finish(plan, &mut Unscripted).finished_at.unwrap().as_secs()
+        };
+        let (alone, behind) = (took(0), took(3));
+        assert!(behind <= alone + 5, "{behind} s against {alone} s in seed {seed}");
+    }
+}
+
+#[test]
+fn an_urgent_run_stays_so_when_the_power_is_cut_and_the_record_lost() {
+    for (seed, fault) in (0..).zip([Fault::PowerCutOnAll, Fault::FreshRegister, Fault::KilledAgent]) {
+        let mut plan = plan(seed, Priority::Urgent, &[fault]);
+        plan.runs_ahead = 3;
+        finish(plan, &mut Unscripted);
+    }
+}
+
+/// Its pause outlasts every timeout.
+#[test]
+fn a_lone_worker_that_is_building_its_tiles_is_paused_and_not_begun_again() {
+    struct SlowToLoad;
+    impl Script for SlowToLoad {
+        fn time_to_load(&self, settings: &Settings) -> Duration {
+            Duration::from_secs(if settings.priority == Priority::Low { 5 } else { 0 })
+        }
+    }
+    for seed in 0..3 {
+        let mut plan = plan(seed, Priority::Low, &[Fault::OtherRun]);
+        plan.settings =
+            Settings { workers: Some(1), worker_timeout: Duration::from_secs(2), ..plan.settings };
+        plan.cluster.work_time = Duration::from_millis(10);
+        let story = finish(plan, &mut SlowToLoad);
+        assert!(times(&story, Mark::PausedInPlace) > 20 * 10, "seed {seed}: {:?}", story.marks);
+        assert_eq!(times(&story, Mark::Enrolment), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn drawn_plans_with_priorities_keep_every_promise() {
+    let stories =
+        (0..24).map(|it| simulate(Plan::draw(FIRST_SEED_OF_PRIORITIES + it), &mut Unscripted, false));
+    assert!(stories.map(|it| times(&it, Mark::WentOnAfterGivingWay)).sum::<u64>() > 0);
+}
