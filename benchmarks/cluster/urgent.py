@@ -44,7 +44,11 @@ class Trial:
     def night(self, priority: str) -> str:
         began, started, alone, machines, paused = time.monotonic(), None, None, 0, 0
         run = self.submit(1, URGENT_END, priority)
-        while own := next((it for it in (status := self.get("/cluster"))["runs"] if it["run"] == run), None):
+        while True:
+            status = self.get("/cluster")
+            own = next((it for it in status["runs"] if it["run"] == run), None)
+            if own is None:
+                break
             reasons = {it["run"]: it["reason"] or "" for it in status["runs"]}
             shared = [runs for it in status["machines"] if it["report"] and run in (runs := it["report"]["runs"])]
             if own["machines"]:

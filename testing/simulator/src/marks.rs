@@ -130,6 +130,8 @@ pub enum Mark {
     /// A run went on from where it had left a machine to one of a higher priority.
     WentOnAfterGivingWay,
     PausedInPlace,
+    /// The operator gave up the destroyed machines that a finished run was waiting for.
+    Retired,
     OtherRunCancelled,
     OtherRunResumed,
     /// In a calm cluster, for something that the run lacks.

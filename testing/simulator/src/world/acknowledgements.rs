@@ -24,7 +24,7 @@ impl World<'_> {
             Command::Submit { history, .. } => history.run,
             Command::Resume { run, .. } | Command::Cancel { run, .. } => run,
             Command::Delete { .. } | Command::AdoptDeletion(_) => unreachable!("a deletion is checked apart"),
-            Command::Retire(_) => unreachable!("machines are declared dead with a resumption"),
+            Command::Retire(_) => unreachable!("it is sent until the census shows it"),
         };
         // A submission that is called off before anything is saved leaves no run.
         self.note_acknowledged(command);

@@ -9,6 +9,7 @@ use tidewarp_catalog::Ticket;
 use tidewarp_checkpoint::{
     Address, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
+use tidewarp_coordinator::Census;
 use tidewarp_messages::{Command, Refusal};
 
 use super::commands::NO_TICKET;
@@ -32,6 +33,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(40);
 /// The numbers of requests whose answers the operator does not wait for.
 pub const OTHER_RUN_REQUEST: u64 = 1 << 63;
 const REUSED_ID_REQUEST: u64 = OTHER_RUN_REQUEST - 1;
+const RETIREMENT_REQUEST: u64 = DEADLY_REQUEST + 1;
 
 pub struct Operator {
     /// The commands that come before the faults begin. The last submits the run.
@@ -263,6 +265,7 @@ impl World<'_> {
         self.narrate(format_args!("request {request} is answered: {result:?}"));
         self.note_answer(request, &result);
         match (request, &result) {
+            (RETIREMENT_REQUEST, _) => {}
             (REUSED_ID_REQUEST, Err(Refusal::OtherScenario(_))) => self.mark(Mark::ReusedIdRefused),
             (REUSED_ID_REQUEST, Err(Refusal::NotCoordinator | Refusal::NotYet(_))) => {}
             (REUSED_ID_REQUEST, _) => panic!("another scenario under a used id was answered {result:?}"),
@@ -338,6 +341,23 @@ impl World<'_> {
         }
     }
 
+    /// A finished run that lacks a piece waits for its holders after a power cut, so the operator says which will not come.
+    fn retire_the_awaited(&mut self) {
+        let Some(record) = self.register.record.as_ref().filter(|_| self.is_settled()) else { return };
+        let Census::Incomplete { unheard } = &record.census else { return };
+        let dead = Vec::from_iter(self.destroyed().into_iter().filter(|it| unheard.contains(it)));
+        if !dead.is_empty()
+            && record.runs.entries().any(|it| it.outcome == Outcome::Finished && self.lacks_a_piece(it.run()))
+            && let Some(life) = self.find_coordinator()
+        {
+            self.mark(Mark::Retired);
+            self.input(
+                life,
+                AgentInput::Command { request: RETIREMENT_REQUEST, command: Command::Retire(dead) },
+            );
+        }
+    }
+
     pub(super) fn destroyed(&self) -> Vec<Address> {
         self.machines.iter().filter(|it| it.is_destroyed).map(|it| it.address.clone()).collect()
     }
@@ -380,6 +400,7 @@ impl World<'_> {
         self.review_builds();
         self.review_copies();
         self.review_priorities();
+        self.retire_the_awaited();
         self.check_liveness();
         if !self.is_calm()
             || (self.is_settled() && self.replace_machines())

@@ -46,7 +46,9 @@ impl World<'_> {
 
     pub(super) fn observe_priorities(&mut self, sender: Life, message: &Message) {
         let &Message::ToAgent { epoch, body: ToAgent::Broadcast(ref broadcast) } = message else { return };
-        if self.plan.settings.priority.is_normal() {
+        if self.plan.settings.priority.is_normal()
+            || !matches!(broadcast, Broadcast::Begin { .. } | Broadcast::Poll(_))
+        {
             return;
         }
         let run = self.checker.run_of_epoch[&epoch];

@@ -5,10 +5,9 @@
 use std::time::Duration;
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{HistoryId, Outcome, Settings};
+use tidewarp_checkpoint::{HistoryId, Outcome, RunId, Settings, StopReason};
 use tidewarp_messages::{Refusal, timing};
 
-use crate::Effect;
 use crate::context::{EpochEnd, JobContext, JobEvent};
 use crate::epoch::Epoch;
 use crate::job::patience_of;
@@ -16,6 +15,7 @@ use crate::placement::Needs;
 use crate::queue::ALL_MACHINES;
 use crate::recovery::{Goal, plan_epoch};
 use crate::stage::Stage;
+use crate::{Census, Effect, Record};
 
 pub struct Survey {
     pub history: HistoryId,
@@ -67,7 +67,7 @@ impl Survey {
         Ok(())
     }
 
-    /// A run never counts as finished with part of its results missing.
+    /// A run does not go on counting as finished with part of its results missing.
     fn fail(&self, end: EpochEnd, context: &mut JobContext) {
         let (run, why) = (self.history.run, format!("the run could not be repaired, because {end}"));
         context.telemetry.note_ending(context.now, run, self.stage.epoch(), why);
@@ -76,7 +76,9 @@ impl Survey {
             self.lost_since.unwrap_or(context.now) + patience_of(run, context.record, context.roster);
         let reason = match &end {
             EpochEnd::Shortage(reason)
-                if reason.is_loss() && !self.stage.bears_shortage(deadline, context) =>
+                if reason.is_loss()
+                    && !awaits_a_holder(run, reason, context.record)
+                    && !self.stage.bears_shortage(deadline, context) =>
             {
                 reason.clone()
             }
@@ -89,4 +91,15 @@ impl Survey {
         }
         context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
     }
+}
+
+/// After a power cut, a machine that has not been heard may only be slow to boot. What it held of a finished run is not lost until it
+/// is back without that, or has been retired.
+fn awaits_a_holder(run: RunId, loss: &StopReason, record: &Record) -> bool {
+    let Census::Incomplete { unheard } = &record.census else { return false };
+    let may_hold = |machine| match loss {
+        StopReason::MissingPieces { holders, .. } => holders.named().contains(machine),
+        _ => true,
+    };
+    record.entry(run).is_some_and(|it| it.outcome == Outcome::Finished) && unheard.iter().any(may_hold)
 }
