@@ -33,7 +33,7 @@ Of any machines that free one piece, the one that began last therefore has witne
 
 - **The first form freed by the coordinator's wish for the record, before the register held it.** The simulator's check of removals found that in seed 74. It is now the planted bug `free-by-an-unrecorded-manifest`.
 - **A machine could be chosen before it had said what it holds,** and its further checkpoint was passed over (seed 758). That is now checked again before the record is changed.
-- **A slow disk still holds up others' parts.** In `slow-disk-holds-up-the-repair-of-others-parts`, 297 of 414 parts had one copy after 15 s. We blamed one errand that fetched from a slow source and a fast one, and gave each source its own. Then it was 250 of 385. By reading, that fault slows syncs too, and the slow machine is chosen as the new holder. The cure would be to choose by the heartbeats' `write_time`, and to choose again if that rises.
+- **A slow disk still holds up others' parts.** In `slow-disk-holds-up-the-repair-of-others-parts`, 297 of 414 parts had one copy after 15 s. We blamed one errand that fetched from a slow source and a fast one, and gave each source its own. Then it was 250 of 385. By reading, that fault slows syncs too, and the slow machine is chosen as the new holder. The cure would be to choose by the heartbeats' `write_time`, and to choose again if that rises. [That guess was wrong too](bugs/slow-disk-holds-up-repairs.md).
 - **To free an adopted run's links would have made `adopt` and `drain` ask for them again.** That was found by reading. They stay while the old folder does.
 - The first test of decay before a freeing passed with the proof taken out, because the copies had gone before the blow fell. The planted bugs showed that.
 

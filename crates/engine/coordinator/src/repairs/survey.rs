@@ -15,7 +15,7 @@ use crate::placement::Needs;
 use crate::queue::ALL_MACHINES;
 use crate::recovery::{Goal, plan_epoch};
 use crate::stage::Stage;
-use crate::{Census, Effect, Record};
+use crate::{Census, Effect};
 
 pub struct Survey {
     pub history: HistoryId,
@@ -77,7 +77,7 @@ impl Survey {
         let reason = match &end {
             EpochEnd::Shortage(reason)
                 if reason.is_loss()
-                    && !awaits_a_holder(run, reason, context.record)
+                    && !awaits_a_holder(run, reason, context)
                     && !self.stage.bears_shortage(deadline, context) =>
             {
                 reason.clone()
@@ -95,11 +95,14 @@ impl Survey {
 
 /// After a power cut, a machine that has not been heard may only be slow to boot. What it held of a finished run is not lost until it
 /// is back without that, or has been retired.
-fn awaits_a_holder(run: RunId, loss: &StopReason, record: &Record) -> bool {
-    let Census::Incomplete { unheard } = &record.census else { return false };
-    let may_hold = |machine| match loss {
-        StopReason::MissingPieces { holders, .. } => holders.named().contains(machine),
-        _ => true,
+fn awaits_a_holder(run: RunId, loss: &StopReason, context: &JobContext) -> bool {
+    let finished = context.record.entry(run).filter(|it| it.outcome == Outcome::Finished);
+    let (Some(entry), Census::Incomplete { unheard }) = (finished, &context.record.census) else {
+        return false;
     };
-    record.entry(run).is_some_and(|it| it.outcome == Outcome::Finished) && unheard.iter().any(may_hold)
+    match loss {
+        StopReason::MissingPieces { holders, .. } => holders.named().iter().any(|it| unheard.contains(it)),
+        // If a machine that has been heard had the manifest, it is that one's loss which hides it.
+        _ => !unheard.is_empty() && context.roster.manifests(run).all(|it| it.id != entry.manifest),
+    }
 }
