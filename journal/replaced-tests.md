@@ -1123,3 +1123,8 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 | `a_study_whose_agents_have_lost_an_input_stops_until_it_is_told_to_recompute` | A stop, and the right digest after `--recompute` | The right digest from a plain `resume`, after the same loss |
 | `test_work_whose_inputs_are_lost_stops_or_is_right_and_can_be_computed_again` | The right answer, with `--recompute` if need be | The right answer, with no further command |
 | `test_work_whose_inputs_are_lost_goes_on_and_is_right` gave 180 s for going on and for all the rest of the work. A calibration on crowded cores ran out of that, after a minute's silence and then steady runs | **Looser in total time** than that. The test of `211d5a8e` gave 180 s to stop or finish, and then 300 s for `resume --recompute` if it had stopped | It gives 180 s for going on, and 180 s for the rest. Why a cluster that has lost every disk is silent for a minute was not looked into |
+
+## A finished run whose holder is slow to boot
+
+The kept case `nameless-finish-loses-a-part` demanded the stop of a finished run whose other holder booted a minute after a power cut. Such a run now waits for that holder, so the case has one more fault, which destroys it.
+The simulated operator retires a destroyed machine that a finished run is waiting for, and the same stop is then demanded and judged. The old plan is kept in `a_finished_run_is_not_stopped_while_its_holder_is_slow_to_boot`.

@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 use std::path::Path;
 use std::sync::Mutex;
 
-use tidewarp_simulator::Case;
+use tidewarp_simulator::{Case, Mark, Stop};
 
 /// Every attempt must keep the promises. There are more than the least only until one has taken the case's path.
 const LEAST_ATTEMPTS: u64 = 8;
@@ -60,6 +60,16 @@ fn some_cases_keep_the_promises_for_twice_as_many_attempts() {
     ] {
         let case = Case::parse(text).unwrap();
         (LEAST_ATTEMPTS..2 * LEAST_ATTEMPTS).for_each(|attempt| _ = case.attempt(attempt, false));
+    }
+}
+
+/// Without its last fault, the case's other holder boots a minute late, which is long after the patience has run out.
+#[test]
+fn a_finished_run_is_not_stopped_while_its_holder_is_slow_to_boot() {
+    let lines = include_str!("../../cases/nameless-finish-loses-a-part.ron").split_inclusive('\n');
+    let case = Case::parse(&String::from_iter(lines.filter(|it| !it.contains("DestroyedMachine")))).unwrap();
+    for attempt in 0..3 {
+        assert_eq!(case.attempt(attempt, false), [Mark::Stopped(Stop::MissingPieces)]);
     }
 }
 
