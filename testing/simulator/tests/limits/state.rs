@@ -126,7 +126,7 @@ fn queues_and_faults_are_counted_as_they_come_and_go() {
 
 #[test]
 fn a_state_that_is_far_too_large_is_not_built() {
-    let scenario = "model = 'phold'\nphold = { lps = 100_000, start_events = 200, end = 1000 }";
+    let scenario = "model = 'phold'\nseed = 1\nphold = { lps = 100_000, start_events = 200, end = 1000 }";
     let scenario = Scenario::new("test.toml", scenario, &[] as &[&str]).unwrap();
     let simulation: Arc<dyn Simulation> = Arc::new(tidewarp_phold::Phold::from_scenario(&scenario).unwrap());
     let assignment = Assignment {

@@ -96,13 +96,14 @@ impl Survey {
 /// After a power cut, a machine that has not been heard may only be slow to boot. What it held of a finished run is not lost until it
 /// is back without that, or has been retired.
 fn awaits_a_holder(run: RunId, loss: &StopReason, context: &JobContext) -> bool {
-    let finished = context.record.entry(run).filter(|it| it.outcome == Outcome::Finished);
-    let (Some(entry), Census::Incomplete { unheard }) = (finished, &context.record.census) else {
-        return false;
-    };
+    let JobContext { record, roster, .. } = *context;
+    let is_finished = record.entry(run).is_some_and(|it| it.outcome == Outcome::Finished);
+    let (true, Census::Incomplete { unheard }) = (is_finished, &record.census) else { return false };
+    let has_gone_since =
+        |it| roster.heartbeat(it).is_none() && !unheard.contains(it) && record.runs.guest(it).belongs();
     match loss {
         StopReason::MissingPieces { holders, .. } => holders.named().iter().any(|it| unheard.contains(it)),
-        // If a machine that has been heard had the manifest, it is that one's loss which hides it.
-        _ => !unheard.is_empty() && context.roster.manifests(run).all(|it| it.id != entry.manifest),
+        // Nothing names the holders of a manifest, so a machine that has been lost since the boot may be the cause.
+        _ => !unheard.is_empty() && !roster.known().any(has_gone_since),
     }
 }
