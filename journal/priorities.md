@@ -35,15 +35,16 @@ The queue served each class in order. On 20 agents a night behind a ranking of i
 | Behind twelve runs of its class | 19.7 s | 3 | 19.7 s | 40.3 s |
 | The same, urgent | 0.9 s | 20 | 2.3 s | 21.0 s |
 
-The twelve had the same digests either way. RANKING
+The twelve had the same digests either way. On 8 agents, in the midst of a real ranking of a city of 10,000 intersections, the urgent run had all 8 machines to itself after 0.4 s, with 8 stretches paused, and took 12.4 s where it took 10.1 s alone.
+The stretches went on afterwards, but the ranking was cut off by a time limit, so its digest was not compared.
 
 ## What the simulator checks
 
 From seed 4,000,000,000,001 the watched run is urgent or low, among others that are normal. `world/priorities.rs` goes by the wire, and demands that two runs of different priorities share no machine for 5 s in a calm cluster,
-that an urgent run is not queued for 8 s, that a run goes on from the GVT at which it gave way, and that a worker is paused only beside a higher run. SEEDS
+that an urgent run is not queued for 8 s, that a run goes on from the GVT at which it gave way, and that a worker is paused only beside a higher run.
 
 ## What is not known
 
 - It has not run on real machines. The urgent run shares the cores for as long as a large run takes to save its last checkpoint.
-- A paused stretch begins again if the coordinator changes, as any stretch does.
+- A paused stretch is meant to outlast a change of coordinator, as any that is loading does. No test demands that.
 - A run that starts on the machines which an urgent one has left over keeps that allotment to its end.

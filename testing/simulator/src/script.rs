@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tidewarp_balance::Move;
-use tidewarp_checkpoint::Settings;
 use tidewarp_messages::{Message, Poll};
 use tidewarp_model::WorkerId;
 use tidewarp_worker::Frame;
@@ -60,8 +59,8 @@ pub trait Script {
         Duration::ZERO
     }
 
-    /// How long a worker takes to build its tiles, for a run with these settings.
-    fn time_to_load(&self, _settings: &Settings) -> Duration {
+    /// The same for a worker to load its tiles. Asked once for each that starts.
+    fn time_to_load(&mut self) -> Duration {
         Duration::ZERO
     }
 

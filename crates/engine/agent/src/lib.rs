@@ -34,6 +34,7 @@ mod vigil;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use answers::RunList;
@@ -50,7 +51,7 @@ use prober::Prober;
 pub use saved::Saved;
 use scrubber::Scrubber;
 pub use task::{BlockingTask, TaskResult};
-use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId};
+use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, Outcome, PieceId, PieceKind, RunId};
 use tidewarp_coordinator::{Attendance, Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
@@ -88,7 +89,7 @@ pub enum AgentInput {
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
     Leftovers {
         scenarios: Vec<HistoryId>,
-        record: Box<Record>,
+        record: Arc<Record>,
     },
     Message {
         from: Address,
@@ -226,7 +227,11 @@ impl Agent {
             let late_by = now - std::mem::replace(&mut self.next_tick, now + timing::TICK);
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
-            self.members.values_mut().for_each(|member| member.tick(now));
+            for (&run, member) in &mut self.members {
+                let goes_on =
+                    self.catalog.replica.catalog.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
+                member.tick(now, goes_on, &mut self.outbox);
+            }
             self.give_up_errands(now, None);
             if let Some(task) =
                 self.scrubber.next_task(now, &self.holdings, &self.catalog, self.config.incarnation)
@@ -304,13 +309,9 @@ impl Agent {
                     coordinator.link_broke(&peer);
                 }
             }
-            AgentInput::PeerEnded { peer, incarnation } => {
-                if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.note_end_of(now, &peer, incarnation);
-                }
-            }
+            AgentInput::PeerEnded { peer, incarnation } => self.election.note_end_of(now, &peer, incarnation),
             AgentInput::Notice { epoch, worker, notice } => {
-                if let Some(member) = member_in(&mut self.members, epoch) {
+                if let Some(member) = member_with_workers_of(&mut self.members, epoch) {
                     member.hear_worker(now, worker, notice, outbox);
                 }
             }
@@ -494,6 +495,8 @@ impl Agent {
             memory_bytes: self.config.memory_bytes,
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
+            is_apart: self.members.values().filter_map(Member::is_on_one_machine).min() == Some(true),
+            loading: self.members.iter().filter(|(_, it)| it.is_loading(now)).map(|(&run, _)| run).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
             draining: self.draining(),
@@ -531,11 +534,12 @@ impl Agent {
                 self.discarded.retain(|it| it.run != history.run);
                 self.health.note_enrolment(now, outbox);
                 self.disk.note_enrolment();
-                if let Some(mut old) =
-                    self.members.insert(history.run, Member::new(epoch, history, from.clone()))
-                {
-                    old.leave(outbox);
-                }
+                let mut member = Member::new(epoch, history, from.clone());
+                self.members
+                    .remove(&history.run)
+                    .into_iter()
+                    .for_each(|old| member.succeed(now, old, outbox));
+                self.members.insert(history.run, member);
                 self.take_inventory_when_tidy(history.run);
             }
             Message::Enrol { .. } => {}
@@ -570,7 +574,7 @@ impl Agent {
         deleted.into_iter().for_each(|run| self.forget_deleted(run));
         for member in self.members.values_mut() {
             if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
-                member.leave(&mut self.outbox);
+                member.leave_for_now(now, &mut self.outbox);
             }
         }
     }
@@ -697,7 +701,7 @@ impl Agent {
                 self.holdings.add_manifest(manifest);
                 self.check_share(manifest.run());
             }
-            TaskOutput::Tidied { run, removed } => {
+            TaskOutput::Tidied { run, removed, .. } => {
                 self.holdings.remove_manifests(*run, removed);
                 if let Some(position) = self.tidying.iter().position(|other| other == run) {
                     self.tidying.swap_remove(position);
@@ -728,6 +732,10 @@ impl Agent {
             _ => {}
         }
     }
+}
+
+fn member_with_workers_of(members: &mut BTreeMap<RunId, Member>, epoch: EpochId) -> Option<&mut Member> {
+    members.values_mut().find_map(|member| member.workers_of(epoch).is_some().then_some(member))
 }
 
 fn member_in(members: &mut BTreeMap<RunId, Member>, epoch: EpochId) -> Option<&mut Member> {

@@ -72,6 +72,7 @@ pub use election::{Election, Swapped};
 use job::{Intent, Job};
 pub use model_info::{HeldScenario, ModelInfo, ModelOrder, open_scenario};
 pub use outbox::{Effect, Effects};
+pub use placement::SPARE_COPIES;
 pub use planning::{Plan, PlanRequest};
 use queue::{Pool, Queue};
 pub use record::{Attempt, Census, NoAnswer, Record, UnusableRecord};
@@ -119,6 +120,10 @@ pub struct Coordinator {
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
+    /// The machines that were last asked for receipts, whichever the runs.
+    asked_for_receipts: Vec<Address>,
+    /// The runs that are being submitted again, each with the ticket that those tries share.
+    repeats: BTreeMap<RunId, tidewarp_catalog::Ticket>,
     /// The hosts that run etcd's members. An operator's etcd has none.
     voters: Vec<Address>,
     replication: Replication,
@@ -169,6 +174,8 @@ impl Coordinator {
             next_look_at_groups: now,
             requests: Vec::new(),
             confirmations: Vec::new(),
+            asked_for_receipts: Vec::new(),
+            repeats: BTreeMap::new(),
             voters: Vec::new(),
             answers: Vec::new(),
             succession: succession::Succession::default(),
@@ -301,6 +308,7 @@ impl Coordinator {
     }
 
     pub fn note_load(&mut self, cpu_ns: u64) {
+        self.succession.note_load(cpu_ns);
         let messages = std::mem::take(&mut self.messages);
         for &run in self.jobs.keys() {
             self.telemetry.entry(run).or_default().note_load(cpu_ns, messages);
@@ -470,7 +478,13 @@ impl Coordinator {
         self.queue.at_end = at_end.map(Entry::run).collect();
         for entry in self.record.unfinished().filter(|entry| entry.is_at_work()) {
             if self.queue.turn(entry.run()) == Turn::Queued {
-                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, Vec::new());
+                let loading = self
+                    .roster
+                    .known()
+                    .filter(|it| self.roster.is_loading(it, entry.run()))
+                    .cloned()
+                    .collect();
+                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, loading);
             }
         }
         let idle = self.record.unfinished().filter(|entry| !self.jobs.contains_key(&entry.run()));
@@ -593,6 +607,7 @@ impl Coordinator {
             JobEvent::FoundPieces => self.repairs.note_pieces_found(run),
             JobEvent::Searched(search) => self.repairs.note_search(run, search),
             JobEvent::Attempt => attempts::note(&mut self.record, run),
+            JobEvent::Cleared => attempts::forget(&mut self.record, run),
             JobEvent::Started { demand, settings, allotment, machines } => {
                 self.queue.start(run, demand, &settings, Some(allotment), machines)
             }

@@ -107,7 +107,6 @@ enum Event {
     Orders(Pid),
     Notices(Pid),
     Work(Pid),
-    Loaded(Pid),
     Register(Request),
     Ask(usize),
     Read(Question),
@@ -223,7 +222,6 @@ impl<'a> World<'a> {
         match event {
             Event::Boot(machine) => self.boot(machine),
             Event::Tick(life) => self.tick(life),
-            Event::Loaded(pid) => self.finish_loading(pid),
             Event::Input(life, input) => self.input(life, *input),
             Event::BlockingTask(life) => self.do_task(life),
             Event::Link(link) => self.deliver_message(link),
@@ -250,9 +248,10 @@ impl<'a> World<'a> {
         let machine = match event {
             Event::Tick(life) | Event::Input(life, _) | Event::BlockingTask(life) => life.machine,
             Event::Link(link) => link.to,
+            Event::Notices(pid) if self.workers[*pid].is_frozen => return self.worker_wakes_at(*pid),
             Event::Notices(pid) => self.workers[*pid].machine,
             Event::Read(question) | Event::Answer(question) => question.agent.machine,
-            Event::Orders(pid) | Event::Work(pid) | Event::Loaded(pid) => return self.worker_wakes_at(*pid),
+            Event::Orders(pid) | Event::Work(pid) => return self.worker_wakes_at(*pid),
             Event::Channel(channel) => channel.machine,
             Event::Relay(relay) => self.relays[*relay].agent.machine,
             _ => return Duration::ZERO,

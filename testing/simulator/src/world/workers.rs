@@ -19,7 +19,7 @@ use super::network::open;
 use super::relays::RelayId;
 use super::{Event, World};
 use crate::streams::Streams;
-use crate::{Hop, Mark};
+use crate::{FIRST_SEED_OF_SMALL_RUNS, Hop, Mark};
 
 /// Never used twice.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -187,8 +187,7 @@ impl IndexMut<Pid> for Workers {
 
 impl World<'_> {
     pub(super) fn start_worker(&mut self, agent: Life, assignment: Assignment) {
-        let (relay, loading) =
-            (self.relay_for(agent, &assignment), self.script.time_to_load(&assignment.settings));
+        let relay = self.relay_for(agent, &assignment);
         let (pid, machine) = (Pid(self.workers.processes.len() as u32), &mut self.machines[agent.machine]);
         let (epoch, id) = (assignment.epoch, assignment.worker);
         let (assignment, now) = (self.network.carry(assignment), self.now + self.rng.millis(1..30));
@@ -204,6 +203,10 @@ impl World<'_> {
             busy: Duration::ZERO,
             busy_in_all: Duration::ZERO,
         };
+        let slowly = self.plan.seed >= FIRST_SEED_OF_SMALL_RUNS && self.plan.settings.workers == Some(1);
+        let loading =
+            self.script.time_to_load() + if slowly { self.rng.millis(0..8000) } else { Duration::ZERO };
+        clock.spend(loading);
         let worker = Worker::new(assignment, &self.catalog, &mut clock).expect("a worker loads");
         machine.workers.insert((epoch, id), pid);
         self.workers.processes.push(WorkerProcess {
@@ -223,11 +226,7 @@ impl World<'_> {
             work_at: Duration::MAX,
             gives_way: false,
         });
-        if loading.is_zero() {
-            self.finish_loading(pid);
-        } else {
-            self.after(loading, Event::Loaded(pid));
-        }
+        self.drive(pid, |_, _| Rest::None);
         let machine = &self.machines[agent.machine];
         if self.now < machine.workers_crash_until.max(machine.workers_doomed_until) {
             self.kill_worker(pid);
@@ -236,10 +235,6 @@ impl World<'_> {
             self.notify(pid, AgentInput::Notice { epoch, worker, notice: Notice::OutOfMemory });
             self.kill_worker(pid);
         }
-    }
-
-    pub(super) fn finish_loading(&mut self, pid: Pid) {
-        self.drive(pid, |_, _| Rest::None);
     }
 
     pub(super) fn pause_workers(&mut self, machine: MachineId, epoch: EpochId, is_paused: bool) {

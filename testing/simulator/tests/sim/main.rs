@@ -23,5 +23,6 @@ mod rarities;
 mod regressions;
 mod relays;
 mod seeds;
+mod storms;
 mod upgrades;
 mod wire;

@@ -57,10 +57,10 @@ fn an_urgent_run_stays_so_when_the_power_is_cut_and_the_record_lost() {
 /// Its pause outlasts every timeout.
 #[test]
 fn a_lone_worker_that_is_building_its_tiles_is_paused_and_not_begun_again() {
-    struct SlowToLoad;
+    struct SlowToLoad(Duration);
     impl Script for SlowToLoad {
-        fn time_to_load(&self, settings: &Settings) -> Duration {
-            Duration::from_secs(if settings.priority == Priority::Low { 5 } else { 0 })
+        fn time_to_load(&mut self) -> Duration {
+            std::mem::take(&mut self.0)
         }
     }
     for seed in 0..3 {
@@ -68,7 +68,7 @@ fn a_lone_worker_that_is_building_its_tiles_is_paused_and_not_begun_again() {
         plan.settings =
             Settings { workers: Some(1), worker_timeout: Duration::from_secs(2), ..plan.settings };
         plan.cluster.work_time = Duration::from_millis(10);
-        let story = finish(plan, &mut SlowToLoad);
+        let story = finish(plan, &mut SlowToLoad(Duration::from_secs(5)));
         assert!(times(&story, Mark::PausedInPlace) > 20 * 10, "seed {seed}: {:?}", story.marks);
         assert_eq!(times(&story, Mark::Enrolment), 2, "seed {seed}");
     }

@@ -229,6 +229,11 @@ impl Roster {
         self.detector.assess(machine).is_some_and(|it| it.is_draining)
     }
 
+    /// See [`AgentHeartbeat::loading`].
+    pub fn is_loading(&self, machine: &Address, run: RunId) -> bool {
+        self.machines.get(machine).is_some_and(|it| it.heartbeat.loading.contains(&run))
+    }
+
     pub fn is_in(&self, machine: &Address, epoch: EpochId) -> bool {
         self.heartbeat(machine)
             .is_some_and(|heartbeat| heartbeat.epochs.iter().any(|(other, _)| *other == epoch))
@@ -254,6 +259,11 @@ impl Roster {
 
     pub fn hears_most_hosts(&self) -> bool {
         2 * self.hosts.iter().filter(|host| self.heartbeat(host).is_some()).count() > self.hosts.len()
+    }
+
+    /// How many machines have spoken in this term.
+    pub fn size(&self) -> usize {
+        self.machines.len()
     }
 
     pub fn hosts(&self) -> &[Address] {
