@@ -87,7 +87,7 @@ class Trial:
         print(f"  its digest: {digest}, with {sum(it['recoveries'] for it in runs)} recoveries", flush=True)
 
     def make_study(self, intersections: int) -> None:
-        draw = [ROOT / "benchmarks/study/draw_projects.py", "projects", "--intersections", str(intersections), "--count", "4"]
+        draw = [str(ROOT / "benchmarks/study/draw_projects.py"), "projects", "--intersections", str(intersections), "--count", "4"]
         subprocess.run(draw, cwd=self.site.folder, check=True, capture_output=True)
         city = ["--set", f"city.intersections={intersections}", "--set", f"demand.trips={20 * intersections}"]
         terms = ["--iterations", "2", "--skim-minutes", "0", "--out", "study"]
