@@ -260,6 +260,7 @@ impl Member {
                 TroubleSource::Memory,
                 format!("the system killed worker {worker} for want of memory"),
             ),
+            Notice::NoRoom(reason) => self.blame(TroubleSource::State, reason),
             Notice::InputGone(reason) => self.blame(TroubleSource::Input, reason),
             Notice::RelayFailed(RelayFailure::ChannelBroke(peer)) => {
                 let reason = format!("the channel to {peer} broke");

@@ -287,6 +287,10 @@ impl Job {
         if let Some(until) = self.held_since.take() {
             self.stage = Stage::Waiting { until };
         }
+        if self.gives_way(context) {
+            context.events.extend(self.stage.epoch().or(self.last_epoch).map(JobEvent::Dismiss));
+            return context.events.push(JobEvent::GaveWay);
+        }
         self.suspects.note_health(context.roster);
         let result = if self.choose_whom_to_ask(context) { self.step(context) } else { Ok(()) };
         self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
@@ -312,6 +316,20 @@ impl Job {
             Ok(rest) => self.stage = Stage::Waiting { until: context.now + rest },
             Err(reason) => self.give_up(reason.abridged(), context),
         }
+    }
+
+    /// Whether it can now leave its machines to a run of a higher priority, with no committed work lost and no command left unanswered.
+    fn gives_way(&mut self, context: &mut JobContext) -> bool {
+        let Some(why) = context.queue.must_give_way(self.run()).filter(|_| self.intent == Intent::Continue)
+        else {
+            return false;
+        };
+        if let Stage::Active(epoch) = &mut self.stage {
+            return epoch.give_way(why);
+        }
+        // A paused worker outlasts its epoch, and the next takes it over.
+        let (run, roster) = (self.run(), context.roster);
+        why.needs_memory || !context.queue.machines_of(run).iter().any(|it| roster.is_loading(it, run))
     }
 
     /// Says whether the job can go on now.
@@ -424,7 +442,9 @@ impl Job {
                     let settings = self.settings.clone().expect("work comes from a command or a manifest");
                     let demand = Demand::of(&info.spec, &settings);
                     let (run, pool) = (self.history.run, Pool::of(context.roster));
-                    if matches!(self.intent, Intent::Resume { .. }) && context.queue.loses_turn(run, demand) {
+                    if matches!(self.intent, Intent::Resume { .. })
+                        && context.queue.loses_turn(run, demand, settings.priority)
+                    {
                         context.events.push(JobEvent::LostTurn);
                         return Ok(());
                     }
