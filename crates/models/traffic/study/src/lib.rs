@@ -4,8 +4,10 @@
 //! Each is a [`Chain`] of runs. None keeps a state of its own to resume from: it is gone through again from
 //! its start, and the chain answers at once for the runs that have finished.
 
+mod agenda;
 mod appraisal;
 mod branch;
+mod by_seed;
 mod calibration;
 mod capacities;
 mod cases;
@@ -14,6 +16,7 @@ mod changed_rules;
 mod comparison;
 mod counts;
 mod day;
+mod demand;
 mod earlier_work;
 mod extension;
 mod guessed_units;
@@ -24,11 +27,13 @@ mod mending;
 mod names;
 mod outputs;
 mod own_scenario;
+mod pace;
 mod page;
 mod project;
 mod ranking;
 mod recount;
 mod regions;
+mod rounds;
 mod runner;
 mod sample_doubt;
 mod sampled_queues;
@@ -51,6 +56,7 @@ use cases::BASE;
 pub use comparison::{Comparison, ComparisonRecord};
 pub use counts::{Counts, CountsFile};
 pub use day::{Day, UsualDay};
+pub use demand::{Demand, OwnTrips};
 pub use lender::Lender;
 pub use names::roads_of;
 pub use project::Project;
@@ -106,6 +112,7 @@ impl Purpose {
                 let sums = [
                     comparison.sums_trips.then_some(TRIP_SUMS),
                     comparison.sums_speeds.then_some(SPEED_SUMS),
+                    (!comparison.terms.demand.is_fixed()).then_some(demand::zones::TABLE),
                 ];
                 let sums = Vec::from_iter(sums.into_iter().flatten());
                 [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..], sums.as_slice()]

@@ -1,0 +1,44 @@
+# How do projects go on without waiting for each other?
+
+## The problem
+
+Ten projects on the main job's city kept 100 machines 7% busy. All cases went a few iterations at a time, so all waited for the stretches of one downtown region, which had a core each.
+Larger regions were drawn one after another. Each case also had a run for its diversions, and each stretch a run that copied its account: 200 runs before the first iteration.
+
+## When a project goes on
+
+Whether a project needs more work depends on the others' intervals. The answer must not depend on which of those are ready.
+
+| option | why, or why not |
+|---|---|
+| Use whatever figures there are | The digest would follow the machines. Not built |
+| Keep a barrier, but only for that decision | Every project's doubling would wait for the largest region. Not built |
+| Go on regardless, and drop what proves needless | It spends up to three times the first round on nothing. Not built |
+| **A clock for each project, which counts links driven** | Chosen. A project sees the figures that others had by its own time, as in a conservative simulation. It waits only for those that had less to do, and wakes if a later figure meets its own |
+
+A larger reach, and more iterations for a case that has not settled, depend on no other project, so they wait for nothing.
+
+## The runs
+
+- The chain has one way to go side by side, `as_they_come`. Its caller starts tasks as others end, and gives each a place. The record and the digest take the runs by those places.
+- The queue gives an ordinary run an allotment of free machines, and a run of one core counts as having them all. So a cordon would have waited for every stretch, and held up all behind it. Such runs now ask for a number of workers, and are counted as stretches are.
+- The first stretch makes its own diversions. The command reads a stretch's account as an *excerpt*, which is one table, fetched while the chain is free for others.
+- Before each run the command read and hashed the study's delays twice, with the chain locked, to learn that the cluster had them. It now remembers that.
+
+## Large regions
+
+An iteration by ordinary runs took 170 core-seconds more than its traffic needed, on ten machines. That is waste on a full cluster, and worth it on an idle one. So a region goes by ordinary runs if one of its lines would take longer than all the work left, shared among all cores.
+The choice depends on the cluster, so the digest is taken from the iterations' own runs, which are the same. `resume` and `verify` follow what the record shows.
+
+Threads within a stretch were not built. Two cores would gain at most twofold, and on a full cluster they would wait for each other.
+
+## What an iteration costs
+
+On the city of 130,000 intersections, a downtown region of 418,000 trips cost about 3 µs for each link driven, where the whole network's ordinary runs cost 0.8. These are single runs on a crowded machine.
+
+| part | before | change | after |
+|---|---|---|---|
+| A loading | About 1.6 µs a link, by the sequential engine, which takes events in order of time all over the city | One Time Warp kernel, with a step of 15 s. A tile is built when its first event comes | 0.4 µs an event. |
+| The first replanning of 127,000 trips | 52 core-seconds, since every trip searches by landmarks | A hierarchy for the base and for each project, as a study has | See below |
+
+Steps of 7.5, 15, 30 and 60 s undid from 0.01% to 5% of the events.
