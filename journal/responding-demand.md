@@ -38,6 +38,15 @@ A cell's cost is the mean over all the study's trips in it, made or not. Over on
 Each iteration moves the logarithm of the trips a share of the way to what the cost calls for. The first share was 2 / (n + 2) alone. Behind a queue it swung: with a tenth more capacity and an elasticity of -1.5, the trips went 2,700, 3,386, 2,509, 3,337, 2,745 and 2,960, for the fluid's 2,907.
 After ten iterations the surplus was 38.1 for 44.8, outside its interval, because a trip too many delays all who follow. So once a cell has overshot, its step is no longer than Newton's would be behind a queue of 45 minutes.
 
+The rule was then tuned on 2,000 drawn fluid bottlenecks, of which half had a misleading first cost, as a case has before its routes adapt. This is the error in the induced trips after 20 iterations.
+
+| share | median | ninth decile | 99th centile |
+|---|---|---|---|
+| 2 / (n + 2) | 0.0% | 2.8% | 25% |
+| The same, with no response to the first loading | 0.0% | 1.0% | 1.2% |
+| 3 / (n + 2), and 2/3 at most | 0.0% | 0.4% | 20% |
+| **3 / (n + 1) and 2/3 at most, with no response to the first loading** | 0.0% | 0.1% | 0.1% |
+
 ## Regions
 
 A region's trips are drawn from the study's, and the delays beyond it are replayed. Induced trips would queue there unseen. So such a project is judged on the whole network, and refused at once if that is over the budget.

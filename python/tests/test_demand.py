@@ -166,7 +166,7 @@ def test_a_ranking_goes_by_surplus_and_agrees_with_comparisons():
 
 @pytest.mark.parametrize("demand", [{"elasticity": -0.4}, {"project_demand": "own.csv"}])
 def test_it_is_the_same_on_workers_and_after_a_stop(demand):
-    study, options = study_of([(0.2, 600), (0.3, 300)], 1200), {"seeds": 2, "iterations": 2, **demand}
+    study, options = study_of([(0.2, 600), (0.3, 300)], 1200), {"seeds": 2, "iterations": 3, **demand}
     write("own.csv", table(1400))
     expected = tidewarp.compare(study, scaled(1.5), "alone", sequential=True, progress=False, **options)
 

@@ -17,6 +17,8 @@ use crate::roads::BaseNetwork;
 const WHOLE: f64 = (1 << 20) as f64;
 /// No traveller is made more often.
 const MOST_COPIES: u32 = 8;
+/// A level goes no more than this share of the way to what its costs call for, since routes too are still changing.
+const MOST_SHARE: f64 = 2.0 / 3.0;
 /// How far the logarithm of a level may move at once. An empty road would otherwise call for trips enough to lock it up.
 const MOST_STEP: f64 = 0.3;
 /// Behind a queue that has stood for so long, 1% more trips add 1% of this to each one's time.
@@ -102,9 +104,13 @@ impl Level {
     /// Steps that shrink average out the noise of single loadings. Once one has overshot, none is longer than would be right
     /// behind a queue, where each further trip takes back `stiffness` others.
     fn next(self, wanted: f64, stiffness: f64, earlier: u32) -> Self {
+        // In a case's first loading nobody has yet taken a new road, and all who meet a closure take one way round.
+        if earlier == 0 {
+            return self;
+        }
         let lacking = libm::log(wanted / self.times());
         let has_overshot = self.has_overshot || lacking * (self.times() - 1.0) < 0.0;
-        let share = 2.0 / f64::from(earlier + 3);
+        let share = (3.0 / f64::from(earlier + 2)).min(MOST_SHARE);
         let share = if has_overshot { share.min(1.0 / (1.0 + stiffness)) } else { share };
         let times = self.times() * libm::exp((share * lacking).clamp(-MOST_STEP, MOST_STEP));
         Self { parts: (WHOLE * times.min(MOST_COPIES.into())).round().max(1.0) as u32, has_overshot }
