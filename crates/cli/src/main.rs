@@ -6,8 +6,8 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
-    Stretch, StretchAccount,
+    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Response,
+    Strain, Stretch,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -17,7 +17,6 @@ fn main() -> ExitCode {
     tidewarp::Models::default()
         .with::<tidewarp_phold::Phold>()
         // The runs of a study come first, since the plain models would take their scenarios too.
-        .with::<StretchAccount>()
         .with::<Stretch<City>>()
         .with::<Stretch<Imported>>()
         .with::<FirstPlans<City>>()
@@ -30,6 +29,8 @@ fn main() -> ExitCode {
         .with::<Strain<Imported>>()
         .with::<Replanning<City>>()
         .with::<Replanning<Imported>>()
+        .with::<Response<City>>()
+        .with::<Response<Imported>>()
         .with::<Admission<City>>()
         .with::<Admission<Imported>>()
         .with_hooks::<tidewarp_assign::BareLoading>(&TrafficHooks)

@@ -8,7 +8,7 @@ use tidewarp_messages::{Ailment, DiskFault, Fitness, Speed, ToCoordinator, Troub
 use tidewarp_model::WorkerId;
 
 use super::vigil::Finding;
-use super::{Agent, Usage, member_in};
+use super::{Agent, Usage, member_with_workers_of};
 
 impl Agent {
     /// For its next life.
@@ -21,7 +21,12 @@ impl Agent {
     }
 
     pub(super) fn fitness(&self) -> Fitness {
-        Fitness { speed: self.speed(), write_time: self.outbox.writes.usual_time }
+        Fitness {
+            speed: self.speed(),
+            write_time: self.outbox.writes.usual_time,
+            read_time: self.scrubber.usual_time,
+            room: self.room,
+        }
     }
 
     /// For a tick that has come this late.
@@ -32,6 +37,7 @@ impl Agent {
         if self.health.note_pause(now, pause) {
             self.health.examine(now, self.crowding(), &mut self.outbox);
         }
+        self.pause_the_outranked(now);
         for workers in self.members.values_mut().filter_map(|member| member.local_workers.as_mut()) {
             workers.keep_vigil(now, pause > timing::WORKER_SILENCE, &mut self.outbox);
         }
@@ -43,6 +49,18 @@ impl Agent {
         let ailment = self.health.ailment();
         self.election
             .set_feeble(matches!(ailment, Some(Ailment::Drags | Ailment::Starved | Ailment::DiskHangs)));
+    }
+
+    /// A run that has nothing to save yet cannot give way at a checkpoint, so its worker waits where it is.
+    fn pause_the_outranked(&mut self, now: Duration) {
+        let all = self.members.values().filter_map(|member| member.local_workers.as_ref());
+        let highest = all.filter_map(|workers| workers.priority()).max();
+        for member in self.members.values_mut() {
+            if member.local_workers.as_mut().is_some_and(|it| it.pause_below(highest, now, &mut self.outbox))
+            {
+                member.tell_coordinator(ToCoordinator::Headway, &mut self.outbox);
+            }
+        }
     }
 
     fn look_after_disk(&mut self, now: Duration, late_by: Duration) {
@@ -87,17 +105,13 @@ impl Agent {
     }
 
     pub(super) fn note_death(&mut self, epoch: EpochId, worker: WorkerId, reason: &str) {
-        let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.has_workers()) else {
-            return;
-        };
-        if member
-            .local_workers
-            .as_mut()
-            .is_some_and(|workers| !std::mem::replace(&mut workers.has_lost_one, true))
-        {
+        let Some(member) = member_with_workers_of(&mut self.members, epoch) else { return };
+        if member.workers_of(epoch).is_some_and(|it| !std::mem::replace(&mut it.has_lost_one, true)) {
             self.health.note_death(&mut self.outbox);
         }
-        member.blame(TroubleSource::WorkerDeath, format!("worker {worker} failed: it exited: {reason}"));
+        if member.has_workers() {
+            member.blame(TroubleSource::WorkerDeath, format!("worker {worker} failed: it exited: {reason}"));
+        }
     }
 
     pub(super) fn look_at_workers(
@@ -107,7 +121,8 @@ impl Agent {
         usages: BTreeMap<WorkerId, Usage>,
     ) {
         let crowding = self.crowding();
-        let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.is_at_work()) else {
+        let Some(member) = member_with_workers_of(&mut self.members, epoch).filter(|it| it.is_at_work())
+        else {
             return;
         };
         let Some(workers) = &mut member.local_workers else { return };
@@ -143,6 +158,7 @@ impl Agent {
     /// Workers for each core.
     pub(super) fn crowding(&self) -> f32 {
         let workers = self.members.values().filter_map(|member| member.local_workers.as_ref());
-        workers.map(|workers| workers.workers()).sum::<usize>() as f32 / self.config.cores.max(1) as f32
+        workers.filter(|it| !it.is_paused()).map(|workers| workers.workers()).sum::<usize>() as f32
+            / self.config.cores.max(1) as f32
     }
 }

@@ -43,6 +43,8 @@ pub struct Election {
     next_reclaim: Duration,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
     patience: Option<Duration>,
+    /// See [`timing::stake`].
+    stake: Duration,
     pub interval: timing::HeartbeatInterval,
     /// Whether its machine is too sick to coordinate well.
     is_feeble: bool,
@@ -118,6 +120,7 @@ impl Election {
             next_hail: None,
             next_reclaim: Duration::ZERO,
             patience: None,
+            stake: Duration::ZERO,
             interval: Default::default(),
             is_feeble: false,
             is_draining: false,
@@ -136,8 +139,8 @@ impl Election {
     }
 
     pub fn is_led(&self, now: Duration) -> bool {
-        let has_heard =
-            self.leader.is_some() && self.led_at.is_some_and(|then| now < then + timing::LEADERLESS);
+        let has_heard = self.leader.is_some()
+            && self.led_at.is_some_and(|then| now < then + timing::LEADERLESS + self.stake);
         has_heard || self.coordinator().is_some()
     }
 
@@ -173,6 +176,15 @@ impl Election {
         if self.coordinator().is_none() {
             (self.bequest, self.next_request) = (Some((from.clone(), term)), now);
             self.tick(now, outbox);
+        }
+    }
+
+    /// The process is known to have ended, so there is nothing to wait for.
+    pub fn note_end_of(&mut self, now: Duration, peer: &Address, incarnation: u64) {
+        if let Some(coordinator) = self.coordinator_mut() {
+            coordinator.note_end_of(now, peer, incarnation);
+        } else if self.leader.as_ref() == Some(peer) && self.incumbent.incarnation == incarnation {
+            self.stake = Duration::ZERO;
         }
     }
 
@@ -229,7 +241,7 @@ impl Election {
             // The record still names this agent, which must not claim it again before the others can.
             self.next_request = now + timing::SUCCESSION;
             self.has_had_turn |= !self.is_draining;
-            return self.resign(outbox);
+            return self.resign("another agent would do better", outbox);
         }
         if self.request.is_some() || now < self.next_request {
             return;
@@ -267,11 +279,13 @@ impl Election {
             _ => term >= self.term || self.is_suspicious(now),
         };
         if is_credible {
-            self.resign(outbox);
+            self.resign("another agent has taken over", outbox);
             (self.leader, self.term, self.led_at) = (Some(from.clone()), term, Some(now));
             self.incumbent.hear(now, from, heartbeat.incarnation);
             self.role = Role::Follower { heard_at: Some(now) };
-            (self.patience, self.deferring_since) = (heartbeat.patience, None);
+            self.stake = timing::stake(heartbeat.live_epochs.len());
+            (self.patience, self.deferring_since) =
+                (heartbeat.patience.filter(|_| self.stake.is_zero()), None);
         }
         is_credible
     }
@@ -322,7 +336,7 @@ impl Election {
     fn is_suspicious(&self, now: Duration) -> bool {
         match self.role {
             Role::Follower { heard_at } => heard_at.is_none_or(|then| {
-                now >= then + self.interval.stretch(timing::leader_silence(self.patience))
+                now >= then + self.interval.stretch(timing::leader_silence(self.patience)) + self.stake
             }),
             Role::Challenger { .. } | Role::Barred(_) => true,
             Role::Leader(_) => false,
@@ -361,7 +375,7 @@ impl Election {
         match &mut self.role {
             Role::Leader(leadership) if now >= leadership.recorded_at + timing::RESIGNATION => {
                 self.shortages = leadership.coordinator.shortages();
-                self.resign(outbox)
+                self.resign("the register does not answer", outbox)
             }
             Role::Leader(leadership) => leadership.coordinator.note_register_failure(now),
             // While etcd is down a challenge goes unanswered through no fault of the coordinator's.
@@ -522,14 +536,14 @@ impl Election {
                 leadership.coordinator.note_register_answer(now - leadership.recorded_at);
                 (leadership.recorded, leadership.recorded_at) = (record, now)
             }
-            None => self.resign(outbox),
+            None => self.resign("the record names another", outbox),
         }
     }
 
-    fn resign(&mut self, outbox: &mut Outbox) {
+    fn resign(&mut self, reason: &str, outbox: &mut Outbox) {
         if let Role::Leader(leadership) = std::mem::replace(&mut self.role, Role::Follower { heard_at: None })
         {
-            tracing::warn!(term = self.term, "no longer coordinating the cluster");
+            tracing::warn!(term = self.term, reason, "no longer coordinating the cluster");
             self.has_had_turn |=
                 leadership.coordinator.is_abdicating() && leadership.coordinator.succession.is_tied;
             self.left_behind = started_manifests(leadership.coordinator.record()).collect();

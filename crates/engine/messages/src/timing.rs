@@ -147,12 +147,18 @@ pub const CONFIRMATION: Duration = ms(4000);
 /// How long the acknowledgement of a deletion waits for the run's files to go.
 pub const BRIEF_REMOVAL: Duration = ms(2000);
 
+/// A run's only worker outlives its epoch if it has been loading for the first of these times, and for no longer than the second.
+pub const LOADING_WORTH_KEEPING: Duration = ms(1000);
+pub const LONGEST_WAIT_FOR_AN_EPOCH: Duration = ms(60_000);
+
 // Copies.
 
 /// How often the saved runs are held to the rule on copies. While a run is at work, one is repaired each time.
 pub const REPAIR_GAP: Duration = ms(1000);
 /// A machine that has asked another for a file gives up after this, unless it is told to wait.
 pub const ERRAND_SILENCE: Duration = ms(4000);
+/// A surplus copy may be removed for so long after its holders were asked whether they have theirs.
+pub const PROOF_LIFE: Duration = ms(1000);
 /// Readers that have just been given a manifest have so long to fetch from the holders that it names.
 pub const REST_BEFORE_TIDYING: Duration = ms(4000);
 /// From the start of one scrub of a disk to the next, and the same for a pass, unless it takes longer.
@@ -214,6 +220,11 @@ impl HeartbeatInterval {
 /// A challenge harms nobody, so it is made well before the coordinator's patience would have run out.
 pub fn leader_silence(patience: Option<Duration>) -> Duration {
     patience.map_or(LEADER_SILENCE, |patience| (patience * 5 / 8).min(LEADER_SILENCE))
+}
+
+/// A new coordinator must begin every epoch again, so the more there are, the longer the old one is waited for.
+pub fn stake(epochs: usize) -> Duration {
+    HEARTBEAT * (epochs as u32 / 8).min(16)
 }
 
 pub fn challenge(patience: Option<Duration>) -> Duration {

@@ -19,6 +19,7 @@ mod machine;
 mod network;
 mod operator;
 mod other_users;
+mod priorities;
 mod quiet;
 mod register;
 mod relays;
@@ -142,6 +143,7 @@ struct World<'a> {
     copies: Copies,
     ledger: ledger::Ledger,
     surplus: surplus::Surplus,
+    priorities: priorities::Priorities,
     story: Story,
     ending: Option<Ending>,
     narrates: bool,
@@ -183,6 +185,7 @@ impl<'a> World<'a> {
             copies: Copies::default(),
             ledger: ledger::Ledger::default(),
             surplus: Default::default(),
+            priorities: Default::default(),
             story: Story::default(),
             ending: None,
             narrates,
@@ -245,6 +248,7 @@ impl<'a> World<'a> {
         let machine = match event {
             Event::Tick(life) | Event::Input(life, _) | Event::BlockingTask(life) => life.machine,
             Event::Link(link) => link.to,
+            Event::Notices(pid) if self.workers[*pid].is_frozen => return self.worker_wakes_at(*pid),
             Event::Notices(pid) => self.workers[*pid].machine,
             Event::Read(question) | Event::Answer(question) => question.agent.machine,
             Event::Orders(pid) | Event::Work(pid) => return self.worker_wakes_at(*pid),
@@ -257,6 +261,9 @@ impl<'a> World<'a> {
     }
 
     fn worker_wakes_at(&self, pid: Pid) -> Duration {
+        if self.workers[pid].is_frozen && self.workers[pid].state.is_some() {
+            return self.now + Duration::from_millis(50);
+        }
         self.workers[pid].paused_until.max(self.next_slice(self.workers[pid].starved_until))
     }
 
