@@ -95,7 +95,7 @@ impl Balancer {
             last_estimates: None,
             machine_noise: Noise::default(),
             worker_noise: Noise::default(),
-            planner: GridPlanner::new(&graph, &topology, settings.cell.filter(|&it| it < 100))
+            planner: GridPlanner::new(&graph, &topology, settings.cell)
                 .map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, &topology, owners))),
             graph: Arc::new(graph),
             topology,
@@ -120,9 +120,7 @@ impl Balancer {
             self.bytes[tile.tile as usize] = tile.bytes;
         }
         let mut planned = owners.to_vec();
-        if let Some(scheduled) = crate::schedule::owners(&self.settings, owners.len(), left) {
-            planned = scheduled;
-        } else if self.settings.balancer != Metric::None && self.measure(loads) {
+        if self.settings.balancer != Metric::None && self.measure(loads) {
             planned = self.end_period(planned, left);
         }
         let equal = Capacity::of_workers(&self.topology, &vec![1.0; self.topology.workers()]);

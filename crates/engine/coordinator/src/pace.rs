@@ -71,11 +71,6 @@ pub struct PaceController {
     trial: Counters,
     trial_span: f64,
     trial_began: Duration,
-    /// How far GVT has yet to go through work that was executed before the step was last shortened.
-    earlier_work: Time,
-    guards: bool,
-    wastes: f64,
-    keeps_window: bool,
 }
 
 impl PaceController {
@@ -91,15 +86,11 @@ impl PaceController {
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers_per_machine.iter().sum::<u32>().into(),
             tiles: spec.tiles().into(),
-            lead: (settings.lead_on(workers_per_machine.len()) + 2 * u32::from(settings.trial(128))).into(),
-            wastes: if settings.trial(256) { 1.8 } else { 1.0 },
+            lead: settings.lead_on(workers_per_machine.len()).into(),
             recent_waste: 0.0,
             trial: Counters::default(),
             trial_span: 0.0,
             trial_began: now,
-            earlier_work: 0,
-            guards: settings.trial(1),
-            keeps_window: settings.trial(64),
         }
     }
 
@@ -125,15 +116,10 @@ impl PaceController {
         self.throttle.observe(counters.events_executed, counters.events_undone, span, ahead);
         let steps = (span as f64 / self.step).min(WIDEST_WINDOW);
         self.headroom.steps_per_round += (steps - self.headroom.steps_per_round) / 8.0;
-        if self.guards && self.earlier_work > 0 {
-            self.earlier_work = self.earlier_work.saturating_sub(span);
-            (self.trial, self.trial_span, self.trial_began) = (Counters::default(), 0.0, now);
-        }
         let waste = counters.events_undone as f64 / counters.events_executed.max(1) as f64;
         self.recent_waste += (waste.min(1.0) - self.recent_waste) / 16.0;
         let change = if waste < WASTE_THAT_STOPS_WIDENING { 1.05 } else { 0.9 };
-        self.headroom.widening = (self.headroom.widening * change)
-            .clamp(1.0, if self.keeps_window { 2.0 } else { GREATEST_WIDENING });
+        self.headroom.widening = (self.headroom.widening * change).clamp(1.0, GREATEST_WIDENING);
         self.trial += counters;
         self.trial_span += span as f64;
         let steps = self.trial_span / self.step;
@@ -152,7 +138,7 @@ impl PaceController {
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
         let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
         let allowed = allowed.min(sparseness + WASTE_FOR_A_TILE * self.tiles * steps / executed);
-        let factor: f64 = match waste / allowed / self.wastes {
+        let factor: f64 = match waste / allowed {
             excess if excess > 8.0 => 0.5,
             excess if excess > 3.0 => 0.7,
             excess if excess > 1.4 => 0.85,
@@ -162,9 +148,6 @@ impl PaceController {
             excess if excess < 0.8 && self.step * 1.15 <= LONGEST_STEP * self.typical_delay => 1.15,
             _ => 1.0,
         };
-        if factor < 0.8 {
-            self.earlier_work = ahead.saturating_sub(span);
-        }
         let factor = factor.min(most.max(0.25));
         if !self.is_lead_fixed {
             self.headroom.slack.adapt(step_ns * factor, self.lead, &self.trial);

@@ -79,15 +79,6 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// A trial's switches, which are the bits of `--churn-interval` past 1000 s.
-    pub fn trial(&self, bit: u64) -> bool {
-        self.churn_interval.as_secs().saturating_sub(1000) & bit != 0
-    }
-
-    pub fn deep_steps(&self) -> Option<u64> {
-        [None, Some(5), Some(10), Some(16)][usize::from(self.trial(2)) + 2 * usize::from(self.trial(4))]
-    }
-
     /// No interval or timeout may be longer.
     pub const LONGEST_INTERVAL: Duration = Duration::from_secs(86_400);
 

@@ -31,8 +31,6 @@ pub struct Frame<'a> {
     pub colour: u64,
     /// The time of the sender's next event, or `Time::MAX` if it is not to be waited for.
     pub clock: Time,
-    /// The time to which this frame sets the receiver back, if that is far. The sender takes that for its clock until told another.
-    pub setback: Option<Time>,
     /// By the coordinator's clock.
     pub sent_us: u64,
     #[serde(serialize_with = "as_bytes")]
@@ -87,8 +85,6 @@ pub struct FrameLedger {
     early_tiles: bool,
     /// For the frames that are sent next.
     pub now_us: u64,
-    pub deep_steps: Option<Time>,
-    pub awaits_tiles: bool,
     /// Frames that have overtaken others, by sender and sequence. Until they are accepted, they count as in flight.
     waiting: BTreeMap<(WorkerId, u64), Vec<u8>>,
 }
@@ -104,8 +100,6 @@ impl FrameLedger {
             account: Report::empty(1),
             early_tiles: false,
             now_us: 0,
-            deep_steps: None,
-            awaits_tiles: false,
             waiting: BTreeMap::new(),
         }
     }
@@ -154,9 +148,6 @@ impl FrameLedger {
         }
         channel.frames_received += 1;
         enlist(&mut self.heard, from, std::mem::replace(&mut channel.clock_heard, frame.clock), frame.clock);
-        if let Some(time) = frame.setback {
-            enlist(&mut self.told, from, std::mem::replace(&mut channel.clock_told, time), time);
-        }
         self.account.count_received(frame.colour, 1);
         self.early_tiles |= !frame.tiles.is_empty() && frame.colour > self.round();
         Ok(Some(frame))
@@ -187,13 +178,7 @@ impl FrameLedger {
             let is_neighbour = channel.clock_told != Time::MAX || has_room;
             let is_last = batches.peek().is_none_or(|next| next.to != batch.to);
             let clock = (is_neighbour && is_last).then_some(clock);
-            let heard = channel.clock_heard;
-            let is_deep =
-                |steps: Time| batch.earliest_sent.saturating_add(steps.saturating_mul(step)) < heard;
-            let setback =
-                (heard != Time::MAX && self.deep_steps.is_some_and(is_deep)).then_some(batch.earliest_sent);
-            let is_urgent = is_urgent || setback.is_some();
-            outputs.push_back(self.frame(batch.to, clock, setback, &batch.events, Vec::new(), is_urgent));
+            outputs.push_back(self.frame(batch.to, clock, &batch.events, Vec::new(), is_urgent));
         }
         let mut news = Vec::new();
         for &to in &self.told {
@@ -205,7 +190,7 @@ impl FrameLedger {
             }
         }
         for (to, clock) in news {
-            outputs.push_back(self.frame(to, Some(clock), None, &[], Vec::new(), false));
+            outputs.push_back(self.frame(to, Some(clock), &[], Vec::new(), false));
         }
     }
 
@@ -214,15 +199,12 @@ impl FrameLedger {
         let mut tiles = tiles.iter().peekable();
         while let Some(to) = tiles.peek().map(|tile| tile.to) {
             let (mut load, mut bytes) = (Vec::new(), 0);
-            let mut earliest = self.channels[to as usize].clock_heard;
             while let Some(tile) = tiles.next_if(|tile| tile.to == to && bytes < FRAME_BYTES) {
                 self.account.earliest_sent = self.account.earliest_sent.min(tile.next_time);
-                earliest = earliest.min(tile.next_time);
                 bytes += tile.bytes.len();
                 load.push(&tile.bytes[..]);
             }
-            let setback = (self.awaits_tiles && earliest != Time::MAX).then_some(earliest);
-            outputs.push_back(self.frame(to, None, setback, &[], load, true));
+            outputs.push_back(self.frame(to, None, &[], load, true));
         }
     }
 
@@ -231,7 +213,6 @@ impl FrameLedger {
         &mut self,
         to: WorkerId,
         clock: Option<Time>,
-        setback: Option<Time>,
         events: &[u8],
         tiles: Vec<&[u8]>,
         is_urgent: bool,
@@ -241,9 +222,6 @@ impl FrameLedger {
         if let Some(clock) = clock {
             enlist(&mut self.told, to, std::mem::replace(&mut channel.clock_told, clock), clock);
         }
-        if let Some(time) = setback {
-            enlist(&mut self.heard, to, std::mem::replace(&mut channel.clock_heard, time), time);
-        }
         let room = HEADER_BYTES
             + events.len()
             + tiles.iter().map(|tile| size_of::<u64>() + tile.len()).sum::<usize>();
@@ -252,7 +230,6 @@ impl FrameLedger {
             sequence: channel.frames_sent,
             colour,
             clock: channel.clock_told,
-            setback,
             sent_us: self.now_us,
             events,
             tiles,

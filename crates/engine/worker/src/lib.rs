@@ -105,13 +105,10 @@ impl Worker {
             None => Notice::Ready,
         };
         kernel.commit(gvt);
-        let mut ledger = FrameLedger::new(assignment.epoch.number, settings.pacing, machine_of_worker.len());
-        (ledger.deep_steps, ledger.awaits_tiles) = (settings.deep_steps(), settings.trial(32));
-        let workers_here = workers_here + usize::from(settings.trial(16));
         Ok(Self {
             id,
             kernel,
-            ledger,
+            ledger: FrameLedger::new(assignment.epoch.number, settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, machine_of_worker.chunk_by(PartialEq::eq).count(), gvt, spec.end),
             budget,
             recorder: Recorder::new(machine_of_worker.len()),

@@ -33,7 +33,6 @@ pub enum Decision {
 pub struct Pacer {
     pacing: Pacing,
     lead: Time,
-    deep_steps: Option<Time>,
     end: Time,
     pace: Pace,
     pub gvt: Time,
@@ -50,9 +49,8 @@ impl Pacer {
     pub fn new(settings: &Settings, machines: usize, gvt: Time, end: Time) -> Self {
         Self {
             pacing: settings.pacing,
-            lead: if settings.pacing == Pacing::LockStep { 1 } else { Time::from(settings.lead_on(machines)) + 2 * Time::from(settings.trial(128)) },
+            lead: if settings.pacing == Pacing::LockStep { 1 } else { settings.lead_on(machines).into() },
             end,
-            deep_steps: settings.deep_steps(),
             pace: Pace { step: 1, window: 1, slack: 0 },
             gvt,
             frontier: gvt,
@@ -86,8 +84,7 @@ impl Pacer {
         let (limit, hold) = self.limit(ledger.slowest_clock(), memory_limit);
         self.frontier = self.frontier.min(limit);
         let next = kernel.next_time();
-        let is_set_back = self.deep_steps.is_some_and(|steps| self.steps_after(next, steps) < self.frontier);
-        if self.pacing == Pacing::Off || is_set_back {
+        if self.pacing == Pacing::Off {
             // Nothing else would bring the horizon down, and each rollback would redo everything up to it.
             self.frontier = self.frontier.min(next);
         }

@@ -30,9 +30,6 @@ pub fn deal(
     left: Duration,
 ) -> Vec<WorkerId> {
     let (graph, topology) = (TileGraph::new(map), Topology::of(hosts));
-    if let Some(scheduled) = crate::schedule::owners(settings, graph.tiles(), u64::MAX) {
-        return scheduled;
-    }
     let (counts, is_first) = (workers_of(hosts), previous.iter().all(Option::is_none));
     if settings.balancer == Metric::None || settings.placement == Placement::Compact {
         return inherit(map, &counts, settings, previous);

@@ -194,10 +194,9 @@ impl Workers {
                 (Arc::new(segment), Some(rendezvous))
             }
             Reach::Relay(doors, links) => {
-                let segment = Arc::new(Segment::create(self.layout_for(
-                    assignment.local_workers(),
-                    assignment.workers_beside + u32::from(assignment.settings.trial(8)),
-                )?)?);
+                let segment = Arc::new(Segment::create(
+                    self.layout_for(assignment.local_workers(), assignment.workers_beside)?,
+                )?);
                 self.start_relay(assignment, segment.clone(), doors, links.clone(), go.clone())?;
                 (segment, None)
             }
