@@ -43,6 +43,8 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [trading-cores](trading-cores.md) | Why do 32 workers on 32 cores wait for a fifth of the time? |
 | [foresight](foresight.md) | What does a study's last loading foretell of the next? |
 | [hops](hops.md) | What does a hop between machines cost, and how much of that is ours? |
+| [where time goes](where-time-goes.md) | What do 100 machines do during a night and a study, and how far is that from their limit? |
+| [walls](walls.md) | Can compact regions follow the rush? |
 | [night-time](night-time.md) | Which of a dozen ways to shorten the night gained anything? |
 | [worker-life](worker-life.md) | How can a worker's process serve again, with nothing of its past? |
 | [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |

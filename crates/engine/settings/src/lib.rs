@@ -79,6 +79,9 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// From here on, a run is held back by packets and by the slowest machine more than by its events.
+    pub const MANY_MACHINES: usize = 32;
+
     /// No interval or timeout may be longer.
     pub const LONGEST_INTERVAL: Duration = Duration::from_secs(86_400);
 
@@ -100,7 +103,7 @@ impl Settings {
 
     /// The more machines there are, the likelier it is that one is held up for a step, and a longer lead rides that out.
     pub fn lead_on(&self, machines: usize) -> u32 {
-        self.lead.unwrap_or(if machines >= 32 { 3 } else { 2 })
+        self.lead.unwrap_or(if machines >= Self::MANY_MACHINES { 3 } else { 2 })
     }
 
     /// `None` leaves it to the queue, which gives the run an allotment of the machines. One that says itself how many workers or

@@ -33,6 +33,15 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// The threads that keep this machine's cores busy. If there are more of them than cores, frames wait for a batch.
+    /// Among many machines the relay's packets take as much time as a worker's events: see `journal/where-time-goes.md`.
+    pub fn busy_threads(&self) -> usize {
+        let machines = self.machines.iter().filter(|(_, workers)| *workers > 0).count();
+        self.local_workers().len()
+            + self.workers_beside as usize
+            + usize::from(machines >= Settings::MANY_MACHINES)
+    }
+
     /// The workers on the same machine, this one among them.
     pub fn local_workers(&self) -> Range<WorkerId> {
         let first = self.worker - self.slot;

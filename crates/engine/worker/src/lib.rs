@@ -41,8 +41,8 @@ pub struct Worker {
     ledger: FrameLedger,
     pacer: Pacer,
     budget: Budget,
-    /// Those that share its cores, itself among them.
-    workers_here: usize,
+    /// See [`Assignment::busy_threads`].
+    busy_threads: usize,
     /// The sweep under way.
     sweep: Option<Sweep>,
     /// The tiles that are to leave once they have finished a tick that is run for good.
@@ -64,6 +64,7 @@ impl Worker {
     /// Loads the worker's tiles.
     pub fn new(assignment: Assignment, catalog: &Catalog, host: &mut impl Host) -> Result<Self, String> {
         let workers_here = assignment.local_workers().len() + assignment.workers_beside as usize;
+        let busy_threads = assignment.busy_threads();
         let Assignment { worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
         let spec = simulation.spec();
@@ -113,7 +114,7 @@ impl Worker {
             budget,
             recorder: Recorder::new(machine_of_worker.len()),
             spec,
-            workers_here,
+            busy_threads,
             sweep: None,
             late_tiles: Vec::new(),
             is_watchful: false,
@@ -329,7 +330,7 @@ impl Worker {
     fn measure(&mut self, gvt: Time, host: &mut impl Host) -> Measurement {
         self.count_activity();
         let (sample, (rss_bytes, peak_rss_bytes)) = (host.sample(), host.resident_bytes());
-        self.is_watchful = self.workers_here <= sample.cores as usize;
+        self.is_watchful = self.busy_threads <= sample.cores as usize;
         self.counters.worker_cpu_ns += sample.cpu_ns;
         self.counters.peak_worker_rss_bytes = peak_rss_bytes;
         let (spans, worked) =

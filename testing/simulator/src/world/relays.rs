@@ -104,7 +104,7 @@ impl World<'_> {
             agent,
             epoch: assignment.epoch,
             first_worker: workers.start,
-            is_crowded: !relays.is_empty() || workers.len() > self.plan.cluster.cores as usize,
+            is_crowded: !relays.is_empty() || assignment.busy_threads() > self.plan.cluster.cores as usize,
             has_started: false,
             batch: None,
             channels: BTreeMap::new(),

@@ -176,10 +176,9 @@ impl Workers {
         }
     }
 
-    fn layout_for(&self, workers: Range<WorkerId>, beside: u32) -> io::Result<Layout> {
+    fn layout_for(&self, workers: Range<WorkerId>, busy_threads: usize) -> io::Result<Layout> {
         let has_other_runs = !self.groups.is_empty();
-        let is_crowded =
-            has_other_runs || workers.len() + beside as usize > std::thread::available_parallelism()?.get();
+        let is_crowded = has_other_runs || busy_threads > std::thread::available_parallelism()?.get();
         Ok(Layout { first_worker: workers.start, workers: workers.len(), is_crowded })
     }
 
@@ -187,15 +186,15 @@ impl Workers {
         let go = Go::default();
         let (segment, rendezvous) = match &self.site.reach {
             Reach::Local(folder) => {
-                let layout =
-                    self.layout_for(0..assignment.machines.iter().map(|&(_, workers)| workers).sum(), 0)?;
+                let workers = assignment.machines.iter().map(|&(_, workers)| workers).sum();
+                let layout = self.layout_for(0..workers, workers as usize)?;
                 let name = format!("frames-{}-{}", assignment.epoch.number, assignment.epoch.lineage);
                 let (rendezvous, segment) = Rendezvous::meet(folder, &name, layout)?;
                 (Arc::new(segment), Some(rendezvous))
             }
             Reach::Relay(doors, links) => {
                 let segment = Arc::new(Segment::create(
-                    self.layout_for(assignment.local_workers(), assignment.workers_beside)?,
+                    self.layout_for(assignment.local_workers(), assignment.busy_threads())?,
                 )?);
                 self.start_relay(assignment, segment.clone(), doors, links.clone(), go.clone())?;
                 (segment, None)

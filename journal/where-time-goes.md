@@ -1,0 +1,75 @@
+# Where does the time go on 100 machines?
+
+One machine has no packets and no stolen cores, and a night is held by the slowest of a hundred, so fewer cannot answer this.
+All figures are from two-core virtual machines whose traffic passes through tunnels that use their cores. `benchmarks/cluster/usage.py` sampled every machine twenty times a second, and
+`where_time_goes.py` made the tables. A machine has *finished* a phase when it has used 98% of its processor time in it, saving included. The shares are of all cores, until 90% of the machines had finished.
+*Sending* is the time that no process of ours was charged for.
+
+## The night
+
+This is the main job at `bc483fef`, with 600 workers, on 100 machines. It had the pinned digests. Five other nights there took 12.5 to 15.6 s, three of them on 97 machines.
+
+| phase | seconds | half had finished | 90% | the last | workers | agents | sending | disk | stolen | idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| From the submission to the first event | 0.41 | 0.41 | 0.41 | 0.41 | 10% | 5% | 10% | 1% | 3% | 71% |
+| Simulating and saving | 10.69 | 9.92 | 10.38 | 10.53 | 35% | 7% | 16% | 0% | 5% | 36% |
+| The last checkpoint, and the client's copy | 0.41 | 0.39 | 0.41 | 0.41 | 1% | 3% | 1% | 1% | 3% | 92% |
+| **The night** | **11.5** | | | | | | | | | |
+
+**The limit is about 2.9 s, so the night takes four times that.** The whole job, with its output, takes 587 core-seconds on one machine, where no packet is sent, and there are 200 cores.
+The other limits lie beside that one and not after it: 700 hops of 1.6 ms take 1.1 s, and the client's link needed 2.8 to 3.7 s for the whole output when it came all at once.
+
+**There is no long tail,** since neighbours keep each other within three steps. The last machine was 0.15 s behind the 90%. It had a fifth of the mean's work, and its host was withholding 38% of its cores.
+
+**What the machines wait for.** The mean worker waited 5.8 s for a neighbour and 1.8 s for GVT. The critical path had 7.5 s on whichever machine was busiest at the moment, against the mean machine's 6.2 s,
+and 2.3 s of batches and network. No machine held over 1.5 s of it.
+
+**What makes them busy.** By a regression over all machines and half-seconds, a packet costs 220 µs and a byte 15 ns, at both ends together.
+
+| | core-seconds |
+|---|---|
+| Workers | 700 to 760 |
+| 1.15 million packets | 250 |
+| 12.3 GB, of which 4.9 are frames, and the rest checkpoints and rows | 180 |
+
+With one checkpoint only, the simulation took 8.7 and 10.3 s, alternating with 10.7 and 11.9 s. So saving costs it about 1.8 s.
+
+### What stands in the way
+
+1. Twice the limit is 5.8 s, and the cores are busy for 6.2 s however evenly they are loaded. So no balancer gets there. Events, packets and checkpoints must all cost less.
+2. Fewer packets need fewer neighbours or longer steps. Four neighbours is the least that shares a hot spot among all machines, and longer steps [lose to corrections](pacing.md).
+3. Fewer bytes need compact regions, [which lost](walls.md), or rarer checkpoints, which make each loss dearer.
+4. At any time a few machines have 20 to 40% of their cores withheld, and they change within a minute. Without the balancer two such nights took 15.6 and 19.4 s, among others of 9.3 to 15.1.
+
+## A worker for each core
+
+That is the default, and what a study's loadings use. Such workers sent each frame at once, since they had cores to themselves. But the relay and its packets need the same cores.
+So on 32 machines or more the relay now counts as a third busy thread. These nights had 200 workers and took turns in a shuffled order, with the switches of `f0910ca8`.
+
+| | seconds | core-seconds | packets, millions |
+|---|---|---|---|
+| As it was | 9.9, 12.1, 10.6, 11.5, 11.2 | 635 to 684 | 2.8 to 3.0 |
+| Frames wait for a batch, and nobody spins | 9.6, 10.7, 10.5 | 576 to 604 | 1.4 |
+| **That, and no breaking into sweeps** | 9.6, 9.7, 9.9, 9.1, 11.1 | 563 to 597 | 1.2 |
+| 600 workers, for comparison | 10.1, 10.6, 13.7, 9.0, 13.5 | 687 to 830 | 1.0 to 1.6 |
+
+By medians that is 0.87 of the time and 0.86 of the core-seconds. The main job has 600 workers, which batched already, so it gains nothing. A few large machines were not measured, and are left as they were.
+
+## The study
+
+This is `assign --skim-minutes 0` at `bc483fef`, once, with 194 workers on 97 machines. Each repeated run is shown by its fourth.
+
+| run | times | seconds | half | 90% | the last | workers | agents | sending | stolen | idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The hierarchy | 1 | 78.1 | | | | 1% | 1% | 1% | 2% | 94% |
+| First plans | 1 | 12.8 | 12.1 | 12.3 | 12.4 | 38% | 3% | 6% | 3% | 49% |
+| First loading | 1 | 25.5 | 24.2 | 24.6 | 25.1 | 18% | 6% | 17% | 6% | 53% |
+| First replanning | 1 | 63.3 | 54.6 | 58.0 | 61.8 | 31% | 2% | 4% | 4% | 59% |
+| A loading | 10 | 22.2 | 21.3 | 21.3 | 21.8 | 27% | 6% | 20% | 4% | 42% |
+| A replanning | 10 | 13.0 | 12.2 | 12.4 | 12.5 | 30% | 3% | 6% | 3% | 58% |
+| An admission | 11 | 5.1 | 4.4 | 4.7 | 4.9 | 11% | 6% | 7% | 2% | 73% |
+| `final` and the outputs | 1 | 38.4 | 34.9 | 35.4 | 36.7 | 13% | 4% | 11% | 2% | 70% |
+| **All** | | **715** | | | | | | | | |
+
+Eleven plain runs would take 32 s at the night's limit. The machines mostly waited: for one core to build the hierarchy, and in each later run for the slowest machine to be ready.
+That took 3.9 s of a loading, 7.5 s of a replanning and 1.9 s of an admission. The hierarchy and the first replanning each had a needless recovery, in which a busy worker was taken for a dead one.
