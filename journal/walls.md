@@ -19,7 +19,7 @@ We recorded each tile's committed events in every five minutes of the main job, 
 | The same every five, from what has been measured | **1.62** | 15% | 5.2 | 45,000 |
 | Compact where it is quiet, and the torus in the hot spots | 1.37 | 32% | 8.0, and up to 18 | 3,700 |
 
-A hot spot moves by its own radius in about 40 minutes, which is a second of the night. So walls that go by measurements are less even than the scatter, before any cost of moving them.
+A hot spot moves by its own radius in 20 to 30 minutes, which is under a second of the night. So walls that go by measurements are less even than the scatter, before any cost of moving them.
 
 ## On the machines
 
@@ -31,12 +31,12 @@ These had 600 workers and equal shares. Each is one night, on hosts where the sc
 | Round regions, in all three ways | Unfinished after 45 | Two thirds of the path waited for GVT |
 | The torus in the hot spots | 15.5 | It sent twice the packets |
 
-**Compact regions did not win even at the time that they were dealt for.** The machines are so unequal that the busiest had over twice the mean's busy time in either placement, and a compact region cannot shed work quickly.
+**Compact regions did not win even at the time that they were dealt for.** The busiest machine had 2.2 to 2.9 times the mean's busy time, against 1.5 to 2.1 in the scatter, since the machines are unequal and the load soon moves on.
 So no planner of moving walls was built, and the torus and its grid stay. The trial did not give faster machines larger regions. That and a forecast of the hot spots are what is left to try.
 
 ## Why moves ruined those nights
 
-In compact regions the furthest workers run 1,000 s past GVT, so a hot worker's history passes the 15% of its budget that may travel. It then undoes all its speculation before a move.
+In compact regions the furthest workers run 1,000 s past GVT, and one night had 793 retreats. We infer that a hot worker's history passes the 15% of its budget that may travel, so that it undoes all its speculation before a move.
 After that its reach was a few milliseconds, and grew by a quarter in each round: one night's GVT gained 5 ms, 112 ms, 848 ms and 3.9 s in four successive quarter-seconds.
 Every such retreat stopped the run for one to three seconds. The reach now doubles while the worker uses under 15% of its room, which by arithmetic takes a third as many rounds.
 The trial was not run again with that.
