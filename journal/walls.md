@@ -38,8 +38,8 @@ So no planner of moving walls was built, and the torus and its grid stay. The tr
 
 In compact regions the furthest workers run 1,000 s past GVT, and one night had 793 retreats. We infer that a hot worker's history passes the 15% of its budget that may travel, so that it undoes all its speculation before a move.
 After that its reach was a few milliseconds, and grew by a quarter in each round: one night's GVT gained 5 ms, 112 ms, 848 ms and 3.9 s in four successive quarter-seconds.
-Every such retreat stopped the run for one to three seconds. The reach now doubles while the worker uses under 15% of its room, which by arithmetic takes a third as many rounds.
-The trial was not run again with that.
+Every such retreat stopped the run for one to three seconds. We let the reach double while a worker uses under 15% of its room, but a very small worker then went over its budget
+in a burst of messages, so that was taken back. The stall is still there.
 
 We first blamed the step's controller, and then chains of corrections that redo minutes of a jam at each hop. Those also stall the usual night, for about a second. We tried these cures on it, in shuffled turns.
 

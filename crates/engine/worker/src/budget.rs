@@ -74,9 +74,9 @@ pub struct Budget {
     /// The earliest tick that is known to have no room unless it is run for good.
     heavy_tick: Option<Time>,
     last_cut: Time,
-    /// Whether it has already done what it can since the last poll, and the most of its room that it has used since.
+    /// Whether it has already done what it can since the last poll, and whether it has had room to spare.
     squeezed: bool,
-    most_percent: usize,
+    comfortable: bool,
     /// Whether one sweep has been under way all that time, so that what the reach costs is not yet known.
     is_untried: bool,
     is_sweeping: bool,
@@ -118,7 +118,7 @@ impl Budget {
             heavy_tick: None,
             last_cut: gvt,
             squeezed: false,
-            most_percent: 0,
+            comfortable: true,
             is_untried: false,
             is_sweeping: false,
             least_total: 0,
@@ -174,10 +174,10 @@ impl Budget {
         host: &mut impl Host,
         counters: &mut Counters,
     ) {
-        if !self.is_untried {
-            self.reach = longer_reach(self.reach, self.most_percent);
+        if self.comfortable && !self.is_untried {
+            self.reach = self.reach.saturating_add(self.reach / 4 + 1);
         }
-        (self.squeezed, self.most_percent, self.is_untried) = (false, 0, self.is_sweeping);
+        (self.squeezed, self.comfortable, self.is_untried) = (false, true, self.is_sweeping);
         let was_retreating = std::mem::replace(&mut self.remedy, Remedy::None) == Remedy::RestOfRetreat;
         let (percent, footprint) = (self.squeeze(kernel, host.buffered_bytes()), kernel.footprint());
         // Waiting frees memory as GVT advances, unless it is this worker that GVT is waiting for.
@@ -195,7 +195,7 @@ impl Budget {
             if !self.retreat(kernel, gvt + self.reach, host) {
                 self.remedy = Remedy::RestOfRetreat;
             }
-            self.most_percent = 100;
+            self.comfortable = false;
         } else if committed > half {
             self.remedy = Remedy::Cut;
         }
@@ -277,7 +277,7 @@ impl Budget {
     /// The horizon that the worker can afford. Work at GVT always is, unless it waits for a cut or a measurement.
     pub fn enforce(&mut self, kernel: &mut dyn Kernel, buffered: u64, gvt: Time) -> Time {
         let percent = self.squeeze(kernel, buffered);
-        self.most_percent = self.most_percent.max(percent);
+        self.comfortable &= percent < 70;
         self.weigh_tick(kernel, percent > 100, gvt);
         self.weigh_state(state(kernel.footprint()));
         let horizon = gvt.saturating_add(match self.remedy {
@@ -383,15 +383,6 @@ impl Budget {
     fn percent(&self, percent: usize) -> usize {
         self.bytes.map_or(usize::MAX, |bytes| bytes / 100 * percent)
     }
-}
-
-/// A retreat can leave a reach of one tick, and the whole run then waits for it. So it doubles while the room is nearly empty.
-fn longer_reach(reach: Time, most_percent: usize) -> Time {
-    reach.saturating_add(match most_percent {
-        ..15 => reach,
-        15..70 => reach / 4 + 1,
-        70.. => 0,
-    })
 }
 
 fn charge(footprint: Footprint) -> usize {
