@@ -73,3 +73,7 @@ This is `assign --skim-minutes 0` at `bc483fef`, once, with 194 workers on 97 ma
 
 Eleven plain runs would take 32 s at the night's limit. The machines mostly waited: for one core to build the hierarchy, and in each later run for the slowest machine to be ready.
 That took 3.9 s of a loading, 7.5 s of a replanning and 1.9 s of an admission. The hierarchy and the first replanning each had a needless recovery, in which a busy worker was taken for a dead one.
+
+## After the changes
+
+The same machines must say what the study costs with its ladder taken near the jams and its runs started sooner, and whether ten projects can now be ranked, while machines are lost.
