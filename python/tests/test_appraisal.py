@@ -248,6 +248,7 @@ MISTAKES = [
     ("values.csv", "1.25", "0", "occupancy is `0`"),
     ("crashes.csv", r"\Z", "all,Total,2.01,99000\n", "`total` may add up the others"),
     ("crashes.csv", r"\Z", "all,All crashes,2.01,99000\n", "`all crashes` may add up the others"),
+    ("crashes.csv", r"\Z", "arteriel,injury,0.9,150000\n", "the rows for `arteriel` fit no link"),
     ("crashes.csv", "^all", "arterial", "no row is for `local`"),
 ]
 

@@ -116,6 +116,19 @@ fn counts_are_summed_by_their_roads_types_and_other_hours_are_passed_over() {
 }
 
 #[test]
+fn a_survey_that_outlasts_the_trips_is_neither_judged_nor_fitted() {
+    let rig = corridor(0, &[("demand.csv", "origin,destination,trips,period\n1,4,450,07:00-08:30\n")]);
+    let record =
+        validated(&rig, "counts.csv", "link_id,period,count\na,07:00-08:00,300\na,08:00-09:00,300\n");
+    assert!(record["warnings"][0].as_str().unwrap().ends_with("07:00:00-08:30:00: 1"), "{record}");
+    let journeys = "route,link_id,period,observed_seconds\nr,a,07:00-08:00,60\ns,a,08:00-09:00,60\n";
+    assert_eq!(figures(&validated(&rig, "journeys.csv", journeys)["journey_times"], "observed"), [60.0]);
+    rig.ok("calibrate study --counts study/counts.csv --holdout 0 --sequential --out fitted");
+    let trips = rig.json("fitted/calibration.json")["after"]["trips"].as_f64().unwrap();
+    assert!((trips - 450.0).abs() < 10.0, "{trips}");
+}
+
+#[test]
 fn a_screenline_has_each_of_its_links_once() {
     let rig = corridor(0, &[("demand.csv", "origin,destination,trips,period\n1,4,100,07:00-07:50\n")]);
     for (rows, is_judged) in [

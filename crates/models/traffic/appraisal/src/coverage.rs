@@ -46,7 +46,11 @@ pub fn check<'a>(
     errors.keep(inputs.values.check_names(&runs.iter().flat_map(|run| run.classes.clone()).collect()));
     if let Some(crashes) = &inputs.crashes {
         let types = runs.iter().flat_map(|run| run.link_types.clone()).collect();
-        crashes.remark_on_unused(&types, |id| runs.iter().any(|run| run.link_ids.contains(id)), warnings);
+        errors.keep(crashes.check_unused(
+            &types,
+            |id| runs.iter().any(|run| run.link_ids.contains(id)),
+            warnings,
+        ));
     }
     errors.finish().map(|()| names)
 }

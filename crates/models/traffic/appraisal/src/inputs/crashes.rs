@@ -79,12 +79,12 @@ impl Crashes {
     }
 
     /// Rows for a misspelt type, or types for a misspelt link, would be passed over.
-    pub fn remark_on_unused(
+    pub fn check_unused(
         &self,
         types: &BTreeSet<String>,
         has_link: impl Fn(&str) -> bool,
         warnings: &mut Warnings,
-    ) {
+    ) -> Result<(), InputError> {
         let unused = Vec::from_iter(self.types.keys().filter(|&name| name != ALL && !types.contains(name)));
         if !unused.is_empty() {
             let known = listing(types.iter().filter(|name| !name.is_empty()));
@@ -93,6 +93,16 @@ impl Crashes {
             } else {
                 format!("are {known}")
             };
+            // They may be meant for links that would take other rates.
+            if self.types.contains_key(ALL) && types.iter().any(|name| !self.types.contains_key(name)) {
+                return Err(self.place.clone().error(
+                    format!(
+                        "the rows for {} fit no link, while some links take those for `all`",
+                        listing(unused)
+                    ),
+                    format!("correct the type, or delete its rows. The links {known}"),
+                ));
+            }
             warnings.add(format!(
                 "The rows of {} for {} fit no link. The links {known}.",
                 self.place,
@@ -106,6 +116,7 @@ impl Crashes {
                 strays.len()
             ));
         }
+        Ok(())
     }
 }
 

@@ -75,16 +75,14 @@ pub struct Model<'a> {
     /// Whether any trips are of the class that a count names.
     pub knows_class: &'a dyn Fn(&str) -> bool,
     pub lasts_a_day: bool,
-    /// The whole bins in which its trips leave.
+    /// The times in which its trips leave.
     pub departures: &'a dyn Fn() -> Range<Time>,
 }
 
 impl Model<'_> {
     /// A run goes on long after its last trip has left, while the real traffic then is of trips that it lacks.
-    /// A calibration, which alone takes classes, may be given the draining of a queue.
     pub fn hours(&self, roads: &Roads) -> Range<Time> {
-        let Range { start, end } = roads.span;
-        let leaving = if self.has_classes { start..end } else { (self.departures)() };
+        let (Range { start, end }, leaving) = (roads.span.clone(), (self.departures)());
         leaving.start.max(start)..leaving.end.min(end)
     }
 }

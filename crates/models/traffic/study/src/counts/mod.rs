@@ -33,6 +33,7 @@ use tidewarp_traffic::rules::{Class, Classes, VehicleKind};
 use crate::names::roads_of;
 
 const HOUR_MS: f64 = 3_600_000.0;
+const QUARTER_MS: Time = 900_000;
 const DAY: Time = 86_400_000;
 /// So many hours are taken for a whole day.
 const DAY_HOURS: f64 = 16.0;
@@ -279,12 +280,20 @@ pub fn check_for_link_stats(file: &Path, scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
-/// The whole bins in which trips leave.
+/// The whole bins in which trips leave, or quarters of an hour if those are shorter.
 pub fn departures(scenario: &Scenario, roads: &Roads) -> Range<Time> {
-    let times = TripCounts::of(scenario).and_then(|trips| trips.departures);
+    let (times, step) =
+        (TripCounts::of(scenario).and_then(|trips| trips.departures), roads.bin_ms.min(QUARTER_MS));
+    let edge_before = |time: Time| time - (time - roads.span.start) % step;
     times.map_or(roads.span.clone(), |[first, last]| {
-        first - (first - roads.span.start) % roads.bin_ms..roads.end_of_bin(last)
+        edge_before(first)..roads.span.end.min(edge_before(last) + step)
     })
+}
+
+/// Whether a survey's period has a quarter of the clock's hour in which no trips leave. A day's may end in the evening.
+pub fn overruns(period: &Range<Time>, &Range { start, end }: &Range<Time>) -> bool {
+    hours_of(&(start..end.max(start))) < DAY_HOURS
+        && (period.start < start - start % QUARTER_MS || period.end > end.next_multiple_of(QUARTER_MS))
 }
 
 /// A day's counts may be given for a morning's trips. Those that are left out may still say which links a screenline
@@ -292,18 +301,13 @@ pub fn departures(scenario: &Scenario, roads: &Roads) -> Range<Time> {
 fn leave_out_other_hours(rows: &mut Vec<Row>, roads: &Roads, model: &Model) -> Option<String> {
     rows.iter().find(|row| row.period.is_some())?;
     let (Range { start, end }, mut outside) = (model.hours(roads), 0);
-    // The trips may end within a count's last hour, and a day's may end in the evening.
-    let hour = HOUR_MS as Time;
-    let juts_out = |it: &Range<Time>| {
-        hours_of(&(start..end.max(start))) < DAY_HOURS
-            && (it.start < start - start % hour || it.end > end.next_multiple_of(hour))
-    };
     rows.retain_mut(|row| {
         let is_apart = |it: &Range<Time>| !it.is_empty() && (it.end <= start || it.start >= end);
         let wraps = check_period(row, roads, model).ok();
         let is_beyond = row.vehicles.is_some()
             && row.period.as_ref().is_some_and(|period| {
-                is_apart(period) && wraps != Some(true) || wraps == Some(false) && juts_out(period)
+                is_apart(period) && wraps != Some(true)
+                    || wraps == Some(false) && overruns(period, &(start..end))
             });
         if is_beyond {
             (row.vehicles, outside) = (None, outside + 1);

@@ -13,7 +13,7 @@ use tidewarp_model::format_clock;
 use tidewarp_traffic::Link;
 
 use super::link_times::LinkTimes;
-use crate::counts::{check_for_link_stats, departures};
+use crate::counts::{check_for_link_stats, departures, overruns};
 use crate::names::roads_of;
 
 /// A journey is driven once in each stretch of its period that is this long.
@@ -59,6 +59,8 @@ impl Journeys {
                     Place::clone(&first.place)
                         .error(problem, format!("give times between {start} and {end}")),
                 );
+            } else if overruns(&period, &usual) {
+                outside += 1;
             } else {
                 all.push(Journey { route: first.route.clone(), period, steps });
             }
