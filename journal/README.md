@@ -164,6 +164,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [sumo-comparison](sumo-comparison.md) | Does an independent simulator agree? |
 | [spare-cores](spare-cores.md) | How does one comparison use a whole machine? |
 | [ranking](ranking.md) | How do many projects share a base, and what does a deadline leave? |
+| [activitysim](activitysim.md) | How does a row that is half a car, or ten, get its own result? |
 | [calibration](calibration.md) | How is a demand fitted to counts when queues move the routes? |
 | [what-a-sample-cannot-tell](what-a-sample-cannot-tell.md) | What is said where a sample cannot tell a real queue from chance? |
 | [like-against-like](like-against-like.md) | Which queues are news, and whose are they? |

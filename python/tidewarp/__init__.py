@@ -12,6 +12,7 @@ from importlib.metadata import version
 from .appraisal import Appraisal, appraise
 from .clusters import adopt, delete, drain, runs, salvage
 from .commands import assign, calibrate, cancel, compare, example, import_network, rank, report, resume, run, status, verify
+from .demand_models import Feedback, feedback
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError, Unsettled
 from .folders import Calibration, Comparison, Example, Network, Run, Study
 from .measures import Measures, measure
@@ -27,6 +28,7 @@ __all__ = [
     "Comparison",
     "Different",
     "Example",
+    "Feedback",
     "Interrupted",
     "Measures",
     "Network",
@@ -47,6 +49,7 @@ __all__ = [
     "delete",
     "drain",
     "example",
+    "feedback",
     "import_network",
     "measure",
     "open",

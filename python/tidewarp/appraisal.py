@@ -12,6 +12,7 @@ from . import program
 from .errors import ResultWarning
 from .folders import Page
 from .options import StrPath
+from .text import as_given
 
 
 @dataclass(frozen=True)
@@ -50,12 +51,7 @@ class Appraisal:
         return Page(self.report if project is None else self.page(project), height)
 
     def _frame(self, name: str) -> pd.DataFrame:
-        return pd.read_csv(self.path / name, converters=dict.fromkeys(["project", "of"], _as_given))
-
-
-def _as_given(cell: str) -> str:
-    """Takes off the apostrophe that keeps a spreadsheet from running a name as a formula."""
-    return cell.removeprefix("'")
+        return pd.read_csv(self.path / name, converters=as_given(["project", "of"]))
 
 
 def appraise(file: StrPath, out: StrPath) -> Appraisal:

@@ -23,9 +23,10 @@ from . import parts, program
 from .errors import ResultWarning, TidewarpError
 from .options import StrPath
 from .validation import Validation
+from .text import as_given
 
 # Ids are text, however much they look like numbers.
-TEXT_COLUMNS = dict.fromkeys(["link_id", "node_id", "from_node_id", "to_node_id", "street"], str)
+TEXT_COLUMNS = ["link_id", "node_id", "from_node_id", "to_node_id", "street"]
 LABELS = {"demand.json", "intersections.csv", "links.csv"}
 CLASS_TOTALS = {
     "trips_finished": ("trips_finished", 1),
@@ -291,7 +292,7 @@ class Run(Results):
         has_classes = any("." in name for name in totals) if self.finished else may_be_unlisted
         if not ((file in listed or has_classes) and self._is_label(file)):
             return pd.DataFrame(columns=["class", "class_name"])
-        classes = pd.read_csv(self._label(file), dtype={"class_name": str}, keep_default_na=False)
+        classes = pd.read_csv(self._label(file), converters=as_given(["class_name"]), keep_default_na=False)
         for column, (total, unit) in CLASS_TOTALS.items():
             amounts = [totals.get(f"{name}.{total}", float("nan")) for name in classes["class_name"]]
             classes[column] = [self.expansion * amount / unit for amount in amounts]
@@ -522,7 +523,7 @@ class Calibration(Chain):
     def demand(self) -> pd.DataFrame:
         """A row for each pair of zones and class, with its new `volume` and the `factor` that gave it."""
         file = self._as_written("demand.csv")
-        return pd.read_csv(file, dtype=dict.fromkeys(["o_zone_id", "d_zone_id", "class"], str), keep_default_na=False)
+        return pd.read_csv(file, converters=as_given(["o_zone_id", "d_zone_id", "class"]), keep_default_na=False)
 
     def _outcome(self) -> str:
         before, after = (self.summary[when]["fitted"]["share_of_good_geh"] for when in ("before", "after"))
@@ -566,7 +567,7 @@ def signed(table: pa.Table) -> pa.Table:
 
 
 def read_links(file: Path | io.BytesIO) -> pd.DataFrame:
-    return pd.read_csv(file, dtype=TEXT_COLUMNS, keep_default_na=False)
+    return pd.read_csv(file, converters=as_given(TEXT_COLUMNS), keep_default_na=False)
 
 
 def _remedy(path: Path) -> str:

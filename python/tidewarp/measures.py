@@ -12,6 +12,7 @@ from . import program
 from .errors import ResultWarning
 from .folders import TEXT_COLUMNS, Page
 from .options import StrPath
+from .text import as_given
 
 
 @dataclass(frozen=True)
@@ -33,8 +34,8 @@ class Measures:
         return self.path / "report.html"
 
     def frame(self, name: Literal["classes", "zones", "districts", "links"]) -> pd.DataFrame:
-        text = TEXT_COLUMNS | dict.fromkeys(["class", "zone_id", "district"], str)
-        return pd.read_csv(self.path / f"{name}.csv", dtype=text, keep_default_na=False, na_values=[""])
+        text = as_given([*TEXT_COLUMNS, "class", "zone_id", "district"], blank=None)
+        return pd.read_csv(self.path / f"{name}.csv", converters=text, keep_default_na=False, na_values=[""])
 
     def show(self, height: int = 800) -> Page:
         """The report, as the last expression of a notebook's cell."""

@@ -97,6 +97,8 @@ class ImportOptions(TypedDict, total=False):
     profile: Sequence[float]
     modes: Sequence[str]
     depart_unit: Literal["hours", "minutes", "seconds", "clock"]
+    depart_periods: str
+    occupancies: Mapping[str, float]
     day: str
     vot: float
     demand_scale: float

@@ -5,6 +5,7 @@ from typing import Any
 import pandas as pd
 
 from .folders import Chain
+from .text import as_given
 
 
 class Ranking(Chain):
@@ -14,7 +15,7 @@ class Ranking(Chain):
 
     def projects(self) -> pd.DataFrame:
         """A row for each project, best first, as in `ranking.csv`."""
-        return pd.read_csv(self._as_written("ranking.csv"), converters={"project": str})
+        return pd.read_csv(self._as_written("ranking.csv"), converters=as_given(["project"]))
 
     def project(self, name: str) -> dict[str, Any]:
         """All that is known of one, with its `doubts`, `margins`, `seeds` and `changes`."""

@@ -14,11 +14,16 @@ function element(tag, ...children) {
   return made;
 }
 
+/** What a terminal shows between backticks is set as code. */
+function warningOf(text) {
+  return element("p.warning", ...text.split(/`([^`]+)`/).map((part, index) => (index % 2 ? element("code", part) : part)));
+}
+
 function showHeader(title, subtitle, warnings) {
   byId("title").textContent = title;
   document.title = `${title} · Tidewarp`;
   byId("subtitle").textContent = subtitle;
-  byId("warnings").append(...warnings.map((warning) => element("p.warning", warning)));
+  byId("warnings").append(...warnings.map(warningOf));
 }
 
 function figure(label, value, remark) {

@@ -6,6 +6,7 @@ mod calibrate;
 mod compare;
 mod day;
 mod example;
+mod feedback;
 mod import;
 mod measure;
 mod new_folder;
@@ -38,6 +39,8 @@ pub enum TrafficCommand {
     Appraise(appraise::Options),
     /// Sums distance, hours, emissions and access by class, zone and district, and finds the links that cause queues
     Measure(measure::Options),
+    /// Gives a demand model, such as ActivitySim, a study's skims by period and class, and each trip's result
+    Feedback(feedback::Options),
 }
 
 impl Commands for TrafficCommand {
@@ -49,6 +52,7 @@ impl Commands for TrafficCommand {
             Self::Validate(options) => validate::validate(&options, models),
             Self::Calibrate(options) => calibrate::calibrate(&options, models),
             Self::Measure(options) => measure::measure(&options, models),
+            Self::Feedback(options) => feedback::feedback(options, models),
             Self::Compare(options) => compare::compare(&options, models),
             Self::Appraise(options) => appraise::appraise(&options),
             Self::Rank(options) => rank::rank(&options, models),

@@ -1,8 +1,9 @@
 use std::fs;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use tidewarp::report::Run;
 use tidewarp::{Chain, Exit, Folder, Models, note, say};
 use tidewarp_study::{CountsFile, JourneysFile, Purpose, StudyRecord, Surveys, Validation};
 
@@ -39,21 +40,28 @@ impl Files {
     }
 }
 
+/// A finished study's record and its last loading, both proved whole.
+pub fn open_study(study: &Path, models: &Models) -> Result<(StudyRecord, Run)> {
+    let folder = Folder::at(study);
+    let record = StudyRecord::of_finished(&folder)?;
+    Chain::purpose_in::<Purpose>(&folder)?.check_scenario(&folder)?;
+    Chain::check_results_in(&folder, "final")?;
+    let last = models.open_run(&folder.within("final"))?;
+    let is_whole = last.folder.summary()?.is_some_and(|summary| summary.is_complete(&last.spec));
+    ensure!(is_whole, "the last loading lacks some rows; `tidewarp resume {}` mends it", study.display());
+    last.folder.check_digest(&last.spec)?;
+    Ok((record, last))
+}
+
 pub fn validate(Options { study, observed, out }: &Options, models: &Models) -> Result<()> {
     let find = || {
-        let (surveys, folder) = (observed.open()?, Folder::at(study));
+        let surveys = observed.open()?;
         ensure!(
             surveys.are_given(),
             "there is nothing to validate against; give --counts, --journeys or both"
         );
         ensure!(Folder::at(out).list("")?.is_empty(), "{} is not empty; give another --out", out.display());
-        let record = StudyRecord::of_finished(&folder)?;
-        Chain::purpose_in::<Purpose>(&folder)?.check_scenario(&folder)?;
-        Chain::check_results_in(&folder, "final")?;
-        let last = models.open_run(&folder.within("final"))?;
-        let is_whole = last.folder.summary()?.is_some_and(|summary| summary.is_complete(&last.spec));
-        ensure!(is_whole, "the last loading lacks some rows; `tidewarp resume {}` mends it", study.display());
-        last.folder.check_digest(&last.spec)?;
+        let (record, last) = open_study(study, models)?;
         let observed = surveys.read(&last.scenario)?;
         observed
             .notes()

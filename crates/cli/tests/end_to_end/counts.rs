@@ -9,7 +9,7 @@ pub fn study() -> Rig {
     rig.write("files/node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n");
     rig.write("files/link.csv", "link_id,from_node_id,to_node_id,directed,length\nmain,1,2,false,1000\n");
     rig.write("files/demand.csv", "origin,destination,trips\n1,2,900\n2,1,100\n");
-    rig.import("--period 07:00-07:40");
+    rig.import("--period 07:00-07:50");
     rig.assign("", "study");
     rig
 }

@@ -7,6 +7,7 @@ mod calibrating;
 mod closures;
 mod cluster;
 mod comparing;
+mod corridors;
 mod counts;
 mod critical_path;
 mod damaged_files;

@@ -121,8 +121,9 @@ fn a_survey_that_outlasts_the_trips_is_neither_judged_nor_fitted() {
     let record =
         validated(&rig, "counts.csv", "link_id,period,count\na,07:00-08:00,300\na,08:00-09:00,300\n");
     assert!(record["warnings"][0].as_str().unwrap().ends_with("07:00:00-08:30:00: 1"), "{record}");
-    let journeys = "route,link_id,period,observed_seconds\nr,a,07:00-08:00,60\ns,a,08:00-09:00,60\n";
-    assert_eq!(figures(&validated(&rig, "journeys.csv", journeys)["journey_times"], "observed"), [60.0]);
+    let journeys =
+        "route,link_id,period,observed_seconds\nr,a,07:00-08:00,\n,b,,120\ns,a,08:00-09:00,\n,b,,130\n";
+    assert_eq!(figures(&validated(&rig, "journeys.csv", journeys)["journey_times"], "observed"), [120.0]);
     rig.ok("calibrate study --counts study/counts.csv --holdout 0 --sequential --out fitted");
     let trips = rig.json("fitted/calibration.json")["after"]["trips"].as_f64().unwrap();
     assert!((trips - 450.0).abs() < 10.0, "{trips}");

@@ -345,6 +345,12 @@ impl<'a> Chain<'a> {
         Ok(earlier_runs(self.tables_of(self.entry_of(id)?)?).named(id))
     }
 
+    /// The same, from the folder of a chain that has fetched it.
+    pub fn fetched_in(folder: &Folder, id: &str) -> anyhow::Result<EarlierRun> {
+        let record = Record::load(folder)?;
+        Ok(earlier_runs(record.runs[record.position(id)?].read(folder)?).named(id))
+    }
+
     /// Lets later runs read one that another chain has fetched. Its tables travel with their scenarios.
     pub fn adopt(&mut self, other: &Folder, id: &str) -> anyhow::Result<()> {
         if self.record.position(id).is_ok() {

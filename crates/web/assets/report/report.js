@@ -26,7 +26,7 @@ function warnIfIncomplete({ name, summary, spec }) {
 
 showRuns(runs);
 runs.forEach(warnIfIncomplete);
-byId("warnings").append(...report.warnings.map((warning) => element("p.warning", warning)));
+byId("warnings").append(...report.warnings.map(warningOf));
 if (hasSection) showSection(report);
 byId("engine-title").hidden = !hasSection || !runs[0].summary;
 showEngineFigures(runs);

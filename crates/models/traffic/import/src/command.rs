@@ -15,7 +15,8 @@ use crate::checks::routes::Routing;
 use crate::compiled::{Compiled, compile};
 use crate::demand::{Demand, Reason};
 use crate::formats::{self, Dataset, Factors};
-use crate::labels::{Labels, csv_table};
+use crate::labels::{Labels, as_id, csv_table};
+use crate::listed_trips::{ListedTrip, ListedTrips};
 use crate::network::FILE_KEY;
 use crate::notes::{Notes, Readings};
 use crate::options::Options;
@@ -54,9 +55,10 @@ pub fn import(options: &Options) -> Result<Summary> {
 fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let scenario = options.out.join(SCENARIO_FILE);
     // The user's own tables may well have these names, and a scenario may have been edited by hand.
-    let outputs = [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE, READING_FILE, AllTrips::FILE]
-        .into_iter()
-        .chain(Labels::TABLES);
+    let outputs =
+        [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE, READING_FILE, AllTrips::FILE, ListedTrip::FILE]
+            .into_iter()
+            .chain(Labels::TABLES);
     if let Some(taken) =
         outputs.map(|name| options.out.join(name)).find(|path| path.symlink_metadata().is_ok())
     {
@@ -85,13 +87,14 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let (intersections, links, trips) = (roads.nodes.len(), roads.links.len(), demand.trips.len());
     let start =
         demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
-    let Readings { lines: reading, statement, copies } = std::mem::take(&mut notes.reading);
+    let Readings { lines: reading, statement, copies, listed } = std::mem::take(&mut notes.reading);
     let (mut notes, caveats) = notes.finish();
     let (sample, made_up) = (factors.flow.min(1.0), options.gravity.is_some());
     let provenance = Provenance {
         sample,
         copies: (10.0 * copies).round().max(10.0) / 10.0,
         made_up,
+        in_miles: roads.in_miles,
         currency: roads.currency.clone(),
         caveats: caveats.clone(),
     };
@@ -110,7 +113,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));
     let text =
         summary.to_string().lines().map(comment).collect::<String>() + &settings(end, all_trips.is_some());
-    write_folder(&options.out, compiled, all_trips, &demand, &statement, &text)
+    write_folder(&options.out, compiled, all_trips, &demand, listed, &statement, &text)
         .map_err(|error| Place::whole(&options.out).error(error, "give an --out that can be written"))?;
     Ok(summary)
 }
@@ -120,6 +123,7 @@ fn write_folder(
     compiled: Bytes,
     all_trips: Option<Vec<u8>>,
     demand: &Demand,
+    listed: ListedTrips,
     reading: &str,
     scenario: &str,
 ) -> io::Result<()> {
@@ -134,8 +138,19 @@ fn write_folder(
     all_trips.map(|bytes| write(AllTrips::FILE, &bytes)).transpose()?;
     let file = Compiled::open(compiled).map_err(io::Error::other)?;
     let labels = Labels::read(file).map_err(io::Error::other)?;
-    let skipped = csv_table("reason,origin,destination,trips,person_id,leg", demand.skipped.iter());
-    for (name, table) in labels.tables().into_iter().chain([(SKIPPED_FILE, skipped)]) {
+    let skipped = demand.skipped.iter().map(|it| {
+        (
+            it.reason,
+            as_id(&it.origin),
+            as_id(&it.destination),
+            it.trips,
+            it.person.as_deref().map(as_id),
+            it.leg,
+        )
+    });
+    let skipped = csv_table("reason,origin,destination,trips,person_id,leg", skipped);
+    let listed = listed.into_table().map(|table| (ListedTrip::FILE, table));
+    for (name, table) in labels.tables().into_iter().chain([(SKIPPED_FILE, skipped)]).chain(listed) {
         write(name, &table)?;
     }
     (!reading.is_empty()).then(|| write(READING_FILE, reading.as_bytes())).transpose()?;

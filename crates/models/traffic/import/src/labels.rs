@@ -1,5 +1,7 @@
 //! The user's own ids and coordinates for the numbers in a run's tables.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Scenario, ScenarioError};
 use tidewarp_traffic::Network;
@@ -136,15 +138,23 @@ impl Labels {
     ) -> Vec<(&'static str, Vec<u8>)> {
         let intersections = self.intersections.iter().chain(more).zip(0_u32..).map(|(intersection, lp)| {
             let (x, y) = intersection.position.map(|[x, y]| (x, y)).unzip();
-            (lp, &intersection.id, x, y)
+            (lp, as_id(&intersection.id), x, y)
         });
         let link_headings = "link,link_id,from_node_id,to_node_id,length_m,free_flow_ms,capacity_per_hour,lanes,street,signal";
-        let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));
+        let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, as_id(&leg.person), leg.number));
         let persons = (!self.legs.is_empty()).then(|| csv_table("trip,person_id,leg", legs));
+        let links = links.map(|link| LinkRow {
+            link_id: as_id(&link.link_id).into(),
+            from_node_id: as_id(&link.from_node_id).into(),
+            to_node_id: as_id(&link.to_node_id).into(),
+            street: as_text(&link.street),
+            ..link
+        });
         let tables = [csv_table("lp,node_id,x,y", intersections), csv_table(link_headings, links)];
         let classes = self.file.rules().map(|rules| rules.classes).unwrap_or_default();
-        let rows =
-            (0_u32..).zip(&classes).map(|(id, it)| (id, &it.name, it.size, it.occupancy, it.value_of_time));
+        let rows = (0_u32..)
+            .zip(&classes)
+            .map(|(id, it)| (id, as_id(&it.name), it.size, it.occupancy, it.value_of_time));
         let classes = (classes.len() > 1).then(|| csv_table("class,class_name,pce,occupancy,vot", rows));
         let tables = tables.into_iter().map(Some).chain([persons, classes]);
         Self::TABLES.into_iter().zip(tables).filter_map(|(name, table)| Some((name, table?))).collect()
@@ -155,6 +165,12 @@ impl Labels {
 pub fn as_text(text: &str) -> String {
     let is_risky = text.trim_start_matches(' ').starts_with(['=', '+', '-', '@', '\t', '\r', '\n', '\'']);
     format!("{}{text}", if is_risky { "'" } else { "" })
+}
+
+/// The same for an id, by which programs join tables. One such as `-12` or `-12#3` can call nothing, and stays as it is.
+pub fn as_id(id: &str) -> Cow<'_, str> {
+    let is_plain = |letter: char| letter.is_alphanumeric() || "-+#_.:".contains(letter);
+    if id.chars().all(is_plain) { id.into() } else { as_text(id).into() }
 }
 
 pub fn csv_table(headings: &str, mut rows: impl Iterator<Item = impl Serialize>) -> Vec<u8> {

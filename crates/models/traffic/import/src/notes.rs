@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use crate::caveats::{Caveats, Guess, Unit};
 use crate::checks::Check;
 use crate::formats::table::{DecimalMark, Remainders};
+use crate::listed_trips::ListedTrips;
 use crate::problem::{InputError, Located, Place, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +41,7 @@ pub struct Readings {
     pub statement: String,
     /// The most trips that any table made of each sampled one.
     pub copies: f64,
+    pub listed: ListedTrips,
 }
 
 #[derive(Debug)]

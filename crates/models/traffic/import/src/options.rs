@@ -8,6 +8,7 @@ use tidewarp_traffic::rules::Class;
 use crate::checks::Check;
 use crate::demand::Period;
 use crate::formats::table::DecimalMark;
+use crate::reading::words_of;
 use crate::units::{LengthUnit, SpeedUnit, TimeUnit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -102,6 +103,12 @@ pub struct Options {
     /// The unit of a table's times of departure, where they are plain numbers
     #[arg(long, value_name = "UNIT")]
     pub depart_unit: Option<DepartUnit>,
+    /// The times of period 1, such as 03:00-03:30, where departures are numbered periods of that length
+    #[arg(long, value_name = "FROM-TO", conflicts_with = "depart_unit")]
+    pub depart_periods: Option<Period>,
+    /// The persons in a vehicle, for the modes whose names begin so, such as SHARED3=3.33. Their rows count persons
+    #[arg(long, value_name = "MODE=PERSONS", value_delimiter = ',', value_parser = occupancy)]
+    pub occupancies: Vec<(String, f64)>,
     /// The day whose rules and signal plans apply, in files that tell days apart; otherwise Wednesday
     #[arg(long)]
     pub day: Option<Day>,
@@ -163,6 +170,22 @@ pub struct Options {
     /// The coordinate system, such as EPSG:31468, if the files do not give it
     #[arg(long)]
     pub crs: Option<String>,
+}
+
+impl Options {
+    /// The one of `occupancies` that names a mode most closely.
+    pub(crate) fn occupancy_of(&self, mode: &str) -> Option<&(String, f64)> {
+        let mode = words_of(mode).concat();
+        let fitting = self.occupancies.iter().filter(|(name, _)| mode.starts_with(&words_of(name).concat()));
+        fitting.max_by_key(|(name, _)| name.len())
+    }
+}
+
+fn occupancy(text: &str) -> Result<(String, f64), &'static str> {
+    let (mode, persons) = text.split_once('=').unwrap_or_default();
+    let persons = persons.trim().parse().ok().filter(|persons| (1.0..=100.0).contains(persons));
+    let both = persons.filter(|_| !words_of(mode).is_empty()).map(|persons| (mode.trim().into(), persons));
+    both.ok_or("write a mode and its persons, from 1 to 100, such as SHARED3=3.33")
 }
 
 fn time_unit(text: &str) -> Result<TimeUnit, &'static str> {

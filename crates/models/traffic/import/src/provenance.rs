@@ -12,6 +12,8 @@ pub struct Provenance {
     pub copies: f64,
     /// Whether a gravity model invented the trips.
     pub made_up: bool,
+    /// Whether the files gave lengths in miles or feet, so that reports open in miles.
+    pub in_miles: bool,
     /// That of tolls, if the files named it.
     pub currency: Option<String>,
     pub caveats: Caveats,
@@ -19,7 +21,14 @@ pub struct Provenance {
 
 impl Default for Provenance {
     fn default() -> Self {
-        Self { sample: 1.0, copies: 1.0, made_up: false, currency: None, caveats: Caveats::default() }
+        Self {
+            sample: 1.0,
+            copies: 1.0,
+            made_up: false,
+            in_miles: false,
+            currency: None,
+            caveats: Caveats::default(),
+        }
     }
 }
 
@@ -34,6 +43,7 @@ impl Provenance {
             sample: network.get("sample").or(1.0).number(0.0001..=1.0)?,
             copies: network.get("copies").or(1.0).number(1.0..=f64::MAX)?,
             made_up: network.get("made_up_demand").or(false).flag()?,
+            in_miles: network.get("in_miles").or(false).flag()?,
             currency: network.get("currency").optional().map(|name| name.text()).transpose()?,
             caveats: Caveats::read(root)?,
         })
@@ -86,6 +96,7 @@ impl Provenance {
             (self.sample < 1.0, sample.as_str()),
             (self.copies > 1.0, copies.as_str()),
             (self.made_up, "made_up_demand = true\n"),
+            (self.in_miles, "in_miles = true  # the unit that reports open in\n"),
         ];
         let currency = self.currency.as_ref().map(|name| format!("currency = {}\n", serde_json::json!(name)));
         lines

@@ -108,8 +108,13 @@ impl ImportedTrips {
 
     /// The scenario in which each trip is made so many times, and for each of its trips the position of the one that it copies.
     /// Fractions are carried from trip to trip, so neither a pair of zones nor an origin is out by a whole one.
-    /// The routes are found afresh, since those that suited the old demand would outlast a study of the new.
-    pub fn reweighted(&self, factors: &[f64], flow_factor: f64) -> Result<(Scenario, Vec<u32>), String> {
+    /// `routes` may give the exits that a trip's copies take. The others are routed as an import would route them.
+    pub fn reweighted(
+        &self,
+        factors: &[f64],
+        routes: &[Box<[u16]>],
+        flow_factor: f64,
+    ) -> Result<(Scenario, Vec<u32>), String> {
         let mut order = Vec::from_iter(self.all.iter().zip(factors).zip(0_u32..));
         order.par_sort_by_key(|((trip, _), _)| (trip.ends(), trip.class, trip.depart));
         let mut copies = Vec::new();
@@ -131,7 +136,7 @@ impl ImportedTrips {
                 due = due.fract();
             }
         }
-        let routes = self.file.routes_for(&copies, flow_factor);
+        let routes = self.file.routes_for(&copies, routes, flow_factor);
         for (copy, (period, exits)) in copies.iter_mut().zip(routes.iter().flatten()) {
             (copy.period, copy.exits) = (*period, exits);
         }

@@ -106,6 +106,8 @@ pub struct Roads {
     pub crs: Option<String>,
     /// That of tolls, or several, as the files name them.
     pub currency: Option<String>,
+    /// Whether the files give lengths in miles or feet.
+    pub in_miles: bool,
     pub coordinates: Coordinates,
     /// They name links by their positions in `links`, which [`Self::sort`] keeps right.
     pub rules: Rules,

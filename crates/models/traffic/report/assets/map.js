@@ -270,24 +270,30 @@ class CongestionMap {
     this.outlineChanged(context);
     this.marks.draw(context, this.camera, { ramp, ...look(...this.shownFrames()) });
     this.ringChanged(context);
+    drawStreetNames(context, this.map.names, ([east, north]) => [this.camera.x(east), this.camera.y(north)], ["#c9d4e2", "#0e1621"]);
     if (!isForWholeRun) this.drawPins(context);
     this.showScale();
   }
 
-  /** A pink band with a dark middle, on which the link's own colour is then drawn. */
+  /** Two pink lines, between which the link's own colour is then drawn. */
   outlineChanged(context) {
     const path = new Path2D();
     for (const { mark } of this.changed) this.marks.outline(path, mark, this.camera);
     context.lineCap = context.lineJoin = "round";
-    for (const [strokeStyle, lineWidth] of [[CHANGED, 16], ["#0e1621", 11]]) {
+    for (const [strokeStyle, lineWidth] of [[CHANGED, 15], ["#0e1621", 11.5]]) {
       Object.assign(context, { strokeStyle, lineWidth }).stroke(path);
     }
   }
 
+  /** The short links of a corridor show as one band, and their rings would hide it. */
   ringChanged(context) {
     Object.assign(context, { strokeStyle: CHANGED, lineWidth: 2.5 });
-    for (const { mark, at } of this.changed) {
-      if (this.marks.length(mark) * this.camera.scale >= RING_DIAMETER) continue;
+    const [reach, ringed] = [RING_DIAMETER / this.camera.scale, []];
+    for (const { at } of this.changed) {
+      const near = this.changed.filter((other) => apart(at, other.at) < 2 * reach);
+      const isMissed = near.every((other) => apart(at, other.at) < reach / 2 && this.marks.length(other.mark) < reach);
+      if (!isMissed || ringed.some((other) => apart(at, other) < reach)) continue;
+      ringed.push(at);
       context.beginPath();
       context.arc(this.camera.x(at[0]), this.camera.y(at[1]), RING_DIAMETER / 2 + 2, 0, 2 * Math.PI);
       context.stroke();

@@ -29,7 +29,7 @@ const LOADS = new Ramp("#c9d3df", "#7fb2d8", "#f2c14e", "#c93a3a");
 const JOBS = new Ramp("#f2e3b3", "#5fb5a0", "#1d3f7a");
 const CHANGES = new Ramp(COLOURS.blue, "#d9dee5", COLOURS.red);
 
-const showMap = (title, note, legend, draw) => new PlainMap(card(byId("maps"), title, note), lines, legend, draw);
+const showMap = (title, note, legend, draw) => new PlainMap(card(byId("maps"), title, note), measures, legend, draw);
 
 /** Gives the first. */
 function showLinkMaps() {

@@ -2,10 +2,10 @@
 "use strict";
 
 class PlainMap {
-  /** Each of the `lines` begins with its ends' coordinates. `draw` gets the map. */
-  constructor(parent, lines, [ramp, low, high], draw) {
+  /** Each of the `lines` begins with its ends' coordinates, and `names` are those of the streets. `draw` gets the map. */
+  constructor(parent, { lines, names }, [ramp, low, high], draw) {
     const canvas = parent.appendChild(element("canvas"));
-    Object.assign(this, { canvas, lines, draw, zoom: 1 });
+    Object.assign(this, { canvas, lines, names, draw, zoom: 1 });
     Object.assign(canvas.style, { display: "block", width: "100%", height: "620px", cursor: "grab" });
     const legend = parent.appendChild(element("div"));
     ramp.showLegend(legend, low, high);
@@ -27,6 +27,7 @@ class PlainMap {
     Object.assign(this, { middle, width, height, zoom: Math.max(zoom, 1), context: freshContext(this.canvas) });
     this.scale = this.zoom * Math.min((width - 30) / this.size[0], (height - 30) / this.size[1]);
     this.draw(this);
+    drawStreetNames(this.context, this.names, (at) => this.place(at), ["#46556a", "#ffffffd0"]);
     if (!this.visited) return;
     Object.assign(this.context, { strokeStyle: "#17212e", lineWidth: 2 });
     this.context.stroke(this.circle(this.visited, 18));

@@ -18,7 +18,7 @@ function table(parent, rows, columns, { visit, otherwise }) {
 const withRemark = (text, remark) => element("div", element("span.name", text), element("small", remark));
 
 function linkCell({ link, name, street }) {
-  const cell = withRemark(street || name.id, `${name.from} → ${name.to}`);
+  const cell = withRemark(street ? `${name.id}, ${street}` : name.id, `${name.from} → ${name.to}`);
   return Object.assign(cell, { title: `${name.id}, which is link ${link} in the tables` });
 }
 

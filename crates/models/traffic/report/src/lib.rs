@@ -18,6 +18,7 @@ mod replay;
 mod roads;
 mod sample_margin;
 mod scale;
+mod street_names;
 mod tallies;
 mod trip_tally;
 
@@ -31,6 +32,7 @@ pub use parts::{batches, numbers};
 pub use replay::asides;
 pub use roads::{LinkName, Roads};
 pub use sample_margin::hours as sample_margin_hours;
+pub use street_names::street_names;
 use tallies::{Tallies, cores};
 use tidewarp_results::Folder;
 use tidewarp_traffic::Link;
@@ -39,8 +41,9 @@ use tidewarp_web::report::{ModelReport, Options, Run, Section, replace};
 pub const LAYER: &str = "links.fgb";
 /// For a page that draws its own figures on the links.
 pub const PLAIN_MAP: &str = include_str!("../assets/plain-map.js");
-pub const SCRIPTS: [&str; 5] = [
+pub const SCRIPTS: [&str; 6] = [
     include_str!("../assets/units.js"),
+    include_str!("../assets/names.js"),
     include_str!("../assets/marks.js"),
     include_str!("../assets/map.js"),
     include_str!("../assets/classes.js"),

@@ -94,6 +94,11 @@ impl Roads {
         self.labels.is_some()
     }
 
+    /// Whether the user's files gave lengths in miles or feet.
+    pub fn is_in_miles(&self) -> bool {
+        self.labels.as_ref().is_some_and(|labels| labels.provenance.in_miles)
+    }
+
     pub fn labels(&self) -> Option<&Labels> {
         self.labels.as_ref()
     }

@@ -97,6 +97,8 @@ impl Tallies {
         let Self { map, subject, baseline } = self;
         let mut json = json!({ "periods": subject.links.periods });
         json["map"] = map.to_json();
+        json["map"]["names"] = crate::street_names(&subject.roads, |at| map.on_page(at));
+        json["in_miles"] = subject.roads.is_in_miles().into();
         json["mornings"] = self.mornings().map(|morning| morning.to_json(map)).collect();
         if let Some(baseline) = baseline
             && self.mornings().all(Morning::has_link_stats)

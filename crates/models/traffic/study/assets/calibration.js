@@ -1,7 +1,7 @@
 // The report of a calibration, from its record.
 "use strict";
 
-const { name, calibration } = JSON.parse(byId("data").textContent);
+const { name, calibration, places, map: roads } = JSON.parse(byId("data").textContent);
 const change = (write, read) => `${write(read(calibration.before))} → ${write(read(calibration.after))}`;
 const orNone = (share) => (share == null ? "none" : `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`);
 
@@ -22,16 +22,16 @@ function showScatter(title, counts, when) {
   new ResizeObserver(() => drawScatter(canvas, points)).observe(canvas);
 }
 
-function showRows(title, note, rows) {
+function showRows(grid, title, note, rows, visit) {
   if (!rows.length) return;
-  const remark = (row) => [row.from && `${row.from}–${row.to}`, row.class, row.held_out && "held out"].filter(Boolean).join(", ");
-  table(card(byId("details"), title, note), rows, [
-    ["Count", (row) => withRemark(row.link_id || row.screenline, remark(row))],
+  const remark = (row) => [row.from && [row.from, row.to].map((time) => time.replace(/:00$/, "")).join("–"), row.class, row.held_out && "held out"].filter(Boolean).join(", ");
+  table(card(byId(grid), title, note), rows, [
+    ["Count", (row) => withRemark([row.link_id || row.screenline, row.street].filter(Boolean).join(", "), remark(row))],
     ["Counted", (row) => format.count(row.count)],
     ["Before", (row) => format.count(row.before)],
     ["After", (row) => format.count(row.after)],
     ["GEH", (row) => element("b", row.geh_after.toFixed(1))],
-  ], { visit() {} });
+  ], { visit });
 }
 
 function showLengths() {
@@ -52,10 +52,14 @@ byId("figures").append(
   figure("Trips", change(format.short, (it) => it.trips), `no pair of zones changes by over ${format.percent(calibration.max_change)}`),
   figure("Mean length", change((metres) => (metres / DISTANCE.metres).toFixed(2), (it) => it.mean_length_m), `${DISTANCE.name}, on the study's routes`),
 );
-const ofLinks = calibration.counts.filter((row) => row.link_id);
+const ofLinks = calibration.counts.map((row, index) => ({ ...row, ...places[index] })).filter((row) => row.link_id);
 showScatter("All counts, before", ofLinks, "before");
 showScatter("Fitted, after", ofLinks.filter((row) => !row.held_out), "after");
 showScatter("Held out, after", ofLinks.filter((row) => row.held_out), "after");
-showRows("Worst matches", "By GEH, which is taken on vehicles an hour", ofLinks.toSorted((one, other) => other.geh_after - one.geh_after).slice(0, WORST_COUNTS));
-showRows("Screenlines", "The sums over their links", calibration.counts.filter((row) => !row.link_id));
+setColumns("errors", 480);
+const dots = ofLinks.map((row) => ({ line: row.line, counted: row.count, modelled: row.after, geh: row.geh_after, passes: row.geh_after < 5 }));
+const map = dots.length ? showErrors(byId("errors"), roads, dots, []) : null;
+const worst = ofLinks.toSorted((one, other) => other.geh_after - one.geh_after).slice(0, WORST_COUNTS);
+showRows("errors", "Worst matches", "By GEH, which is taken on vehicles an hour. Click one to see it on the map", worst, ({ line }) => line && map.visit(middleOf(line)));
+showRows("details", "Screenlines", "The sums over their links", calibration.counts.filter((row) => !row.link_id));
 showLengths();

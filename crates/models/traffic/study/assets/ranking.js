@@ -37,7 +37,7 @@ function bars() {
 
 function showProject(row) {
   byId("chosen").textContent = row.project;
-  byId("remarks").replaceChildren(...row.warnings.map((warning) => element("p.warning", warning)));
+  byId("remarks").replaceChildren(...row.warnings.map(warningOf));
   byId("details").replaceChildren();
   const changes = card(byId("details"), "What the project changes", `${format.counted(row.changes.length, "link")}. Check these figures against the real roads.`);
   table(changes, row.changes, CHANGE_COLUMNS, {});

@@ -15,12 +15,12 @@ const minutesText = (seconds) => `${Math.floor(Math.round(seconds) / 60)}:${Stri
 const middleOf = ([x, y, toX, toY]) => [(x + toX) / 2, (y + toY) / 2];
 const setColumns = (id, least) => (byId(id).style.gridTemplateColumns = `repeat(auto-fit, minmax(min(100%, ${least}px), 1fr))`);
 
-function showValidation({ validation: { criteria, summary, journeys, lines, warnings }, counts }) {
+function showValidation({ validation: { criteria, summary, journeys, map: roads, warnings }, counts }) {
   byId("validation").hidden = false;
-  byId("validation-warnings").append(...warnings.map((text) => element("p.warning", `${text[0].toUpperCase()}${text.slice(1)}.`)));
+  byId("validation-warnings").append(...warnings.map((text) => warningOf(`${text[0].toUpperCase()}${text.slice(1)}.`)));
   ["criteria", "count-cards", "count-sums"].forEach((id) => setColumns(id, 480));
   showCriteria(criteria);
-  const map = showErrors(lines, counts?.counts ?? [], journeys);
+  const map = showErrors(byId("criteria"), roads, counts?.counts ?? [], journeys);
   if (counts) {
     showFit(counts, map);
     showSums(summary, counts.screenlines);
@@ -42,13 +42,13 @@ function showCriteria(criteria) {
 }
 
 /** Each count is a dot beside its link, on the side that its traffic is drawn on. The worst lie on top. */
-function showErrors(lines, counts, journeys) {
+function showErrors(grid, roads, counts, journeys) {
   const placed = counts.filter(({ line }) => line).sort((one, other) => one.geh - other.geh);
   const strength = ({ geh }) => Math.min(1, geh / STRONG_GEH);
   const legend = [ERRORS, `too few, GEH ${STRONG_GEH}`, `too many, GEH ${STRONG_GEH}`];
   const note = [placed.length && "A ring marks a count that fails", journeys.length && "Journeys are green if they pass, and otherwise orange"];
-  const parent = card(byId("criteria"), "Where the model is wrong", note.filter(Boolean).join(". "));
-  return new PlainMap(parent, lines, legend, (map) => {
+  const parent = card(grid, "Where the model is wrong", note.filter(Boolean).join(". "));
+  return new PlainMap(parent, roads, legend, (map) => {
     const { context } = map;
     const size = clamp((40 * map.zoom) / Math.sqrt(placed.length), 1.5, 3.5);
     map.drawLines(() => [[214, 220, 228], 0.8]);

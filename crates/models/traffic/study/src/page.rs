@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tidewarp::report::{Run, replace};
 use tidewarp::{Chain, Exit, Folder, ModelSet};
+use tidewarp_import::Provenance;
 use tidewarp_report::measures::LINK_VOLUMES;
 use tidewarp_report::{Summed, batches, numbers};
 
@@ -89,6 +90,8 @@ pub fn write_empty(folder: &Folder) -> Result<PathBuf> {
 /// Its own scripts come after those of every page of traffic, and find the folder's `name` in the data.
 pub fn write(folder: &Folder, body: &str, own: &[&str], mut data: Value) -> Result<PathBuf> {
     data["name"] = folder.place("").canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into();
+    let provenance = Chain::scenario_in(folder).ok().and_then(|scenario| Provenance::of(&scenario).ok());
+    data["in_miles"] = provenance.is_some_and(|it| it.in_miles).into();
     let html = html(body, own, &data);
     replace(folder, Folder::REPORT, |out| Ok(out.write_all(html.as_bytes())?))
 }

@@ -15,7 +15,13 @@ const BARRED_S: f64 = 1e6;
 impl Compiled {
     /// For each trip, the part of its period that the route suits, and the route's exits. `None` for trips that came from
     /// plans, whose routes are the user's own, or if a ban now leaves one without a way.
-    pub fn routes_for(&self, trips: &[TripCopy], flow_factor: f64) -> Option<Vec<(Period, Box<[u16]>)>> {
+    /// A trip keeps the route that `known` has for its parent, if that is not empty and breaks no ban.
+    pub fn routes_for(
+        &self,
+        trips: &[TripCopy],
+        known: &[Box<[u16]>],
+        flow_factor: f64,
+    ) -> Option<Vec<(Period, Box<[u16]>)>> {
         if self.departure_link(trips.first()?.of).is_some() {
             return None;
         }
@@ -31,6 +37,12 @@ impl Compiled {
         };
         let (roads, mut demand) =
             (self.roads().ok()?, Demand { trips: trips.iter().map(trip).collect(), ..Demand::default() });
+        for (number, copy) in trips.iter().enumerate() {
+            let exits = known.get(copy.parent as usize).filter(|exits| !exits.is_empty());
+            let links =
+                exits.map(|exits| self.follow(copy.origin, exits).map(|link| link as usize).collect());
+            demand.trips[number].route = links.map(|links| demand.add_route(links));
+        }
         Progress::during(|progress| {
             assign(&roads, &mut demand, USUAL_ROUNDS, flow_factor, progress, &mut Notes::new(&[]))
         });

@@ -51,6 +51,7 @@ pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
     unused::refuse_options(&folder, options)?;
     let mut roads = Roads::without(&options.without_link);
     roads.crs = options.crs.as_deref().and_then(standard_crs);
+    roads.in_miles = options.length_unit.is_some_and(|unit| unit.is_imperial());
     let mut factors = Factors::for_sample(options.sample.unwrap_or(1.0));
     let mut demand = match options.format {
         Format::Gmns => gmns::read(&folder, options, &mut roads, notes)?,

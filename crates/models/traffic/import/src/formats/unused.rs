@@ -108,6 +108,8 @@ pub fn refuse_options(folder: &Folder, options: &Options) -> Result<()> {
         ("--day", options.day.is_some(), matches!(format, Gmns | Osm)),
         ("--modes", !options.modes.is_empty(), has_table),
         ("--depart-unit", options.depart_unit.is_some(), has_table),
+        ("--depart-periods", options.depart_periods.is_some(), has_table),
+        ("--occupancies", !options.occupancies.is_empty(), has_table),
         ("--crs", options.crs.is_some(), format != Osm),
         ("--network", options.network.is_some(), !options.path.is_file()),
         ("--matrix", options.matrix.is_some(), has_table),

@@ -3,8 +3,10 @@
 mod rounding;
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use rayon::prelude::*;
+use tidewarp_model::Time;
 use tidewarp_model::hash::mix;
 use tidewarp_traffic::rules::{Class, ClassId, Classes};
 
@@ -131,6 +133,15 @@ impl OdTable {
             *class = numbers[usize::from(*class)];
         }
         classes.into_iter().map(|(_, class)| class).collect()
+    }
+
+    /// The name of a group's class, and the times within which it leaves.
+    pub fn describe(&self, Group { class, profile }: Group) -> (Option<&str>, Range<Time>) {
+        let edges = || {
+            self.profiles[profile as usize].parts().flat_map(|part| [part.start, part.start + part.length])
+        };
+        let [start, end] = [edges().min(), edges().max()].map(|edge| Time::from(edge.unwrap_or(0)));
+        (class.map(|class| self.classes[usize::from(class)].name.as_str()), start..end)
     }
 
     pub fn has_vehicles(&self) -> bool {

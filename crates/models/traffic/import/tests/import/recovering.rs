@@ -92,7 +92,7 @@ fn reweighting_rounds_once_for_each_pair_of_zones() {
         };
         let factors = Vec::from_iter(trips.all.iter().map(|trip| factor(trip.zones)));
         let mut by_pair = BTreeMap::<_, f64>::new();
-        for trip in ImportedTrips::of(&trips.reweighted(&factors, 1.0).unwrap().0).unwrap().all {
+        for trip in ImportedTrips::of(&trips.reweighted(&factors, &[], 1.0).unwrap().0).unwrap().all {
             *by_pair.entry(trip.zones).or_default() += 1.0;
         }
         assert_eq!(by_pair.len(), 30);

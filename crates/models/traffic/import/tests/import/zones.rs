@@ -125,6 +125,6 @@ fn trips_keep_their_zones_where_those_share_a_node() {
     let trips = ImportedTrips::of(&import.scenario("")).unwrap();
     assert_eq!(count(&trips, "08:00"), [100, 500, 7]);
     assert_eq!(count(&trips, "07:30")[..2], [50, 250]);
-    let (doubled, _) = trips.reweighted(&vec![2.0; trips.all.len()], 1.0).unwrap();
+    let (doubled, _) = trips.reweighted(&vec![2.0; trips.all.len()], &[], 1.0).unwrap();
     assert_eq!(count(&ImportedTrips::of(&doubled).unwrap(), "08:00"), [200, 1000, 14]);
 }

@@ -186,10 +186,10 @@ impl Areas {
             None => Vec::new(),
         };
         let names = Vec::from_iter(names.into_iter().map(|name| name.filter(|&name| name != ELSEWHERE)));
-        let districts = Vec::from_iter(BTreeSet::from_iter(names.iter().flatten().copied()));
-        let number = |name: &Option<&str>| {
-            name.map_or(districts.len(), |name| districts.partition_point(|&other| other < name)) as u32
-        };
+        let mut districts = Vec::from_iter(BTreeSet::from_iter(names.iter().flatten().copied()));
+        districts.sort_by_cached_key(|name| reading_order(name));
+        let numbers = std::collections::HashMap::<_, _>::from_iter(districts.iter().copied().zip(0..));
+        let number = |name: &Option<&str>| name.map_or(districts.len() as u32, |name| numbers[name]);
         let middle = |nodes: &[u32]| {
             let mean = |axis: usize| {
                 nodes.iter().map(|&lp| roads.location(lp)[axis]).sum::<f64>() / nodes.len() as f64
@@ -210,4 +210,14 @@ impl Areas {
             jobs: has_jobs.then(|| rows.iter().map(|row| row.map_or(0.0, |row| row.jobs)).collect()),
         })
     }
+}
+
+/// Puts `Ward 2` before `Ward 10`.
+fn reading_order(name: &str) -> Vec<(u64, Vec<u8>)> {
+    let parts = name.as_bytes().chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit());
+    let key = |part: &[u8]| match str::from_utf8(part).ok().filter(|_| part[0].is_ascii_digit()) {
+        Some(digits) if let Ok(number) = digits.parse() => (number, Vec::new()),
+        _ => (u64::MAX, part.to_ascii_lowercase()),
+    };
+    parts.map(key).collect()
 }

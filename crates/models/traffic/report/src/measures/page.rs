@@ -45,6 +45,7 @@ pub fn html(
             sheet.number(row, "volume_margin")
         ])
     };
+    data["names"] = crate::street_names(&own.roads, |at| at.map(|along| along as f32));
     data["has_delays"] = own.links.has_ledger.into();
     data["lines"] = greatest("volume", MOST_DRAWN).map(line).collect();
     let of_all = records(zones).into_iter().filter(|zone| zone["class"] == "all").zip(&own.areas.zones);

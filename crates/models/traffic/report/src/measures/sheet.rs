@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Map, Value};
-use tidewarp_import::csv_table;
+use tidewarp_import::{as_id, as_text, csv_table};
 
 use crate::interval::{Confidence, mean};
 
@@ -68,7 +68,14 @@ impl Sheet {
     }
 
     pub fn csv(&self) -> Vec<u8> {
-        csv_table(&self.headings.join(","), self.rows.iter())
+        let cell = |(cell, heading): (&Value, &String)| match cell.as_str() {
+            Some(id) if heading.ends_with("_id") => as_id(id).into(),
+            Some(text) => as_text(text).into(),
+            None => cell.clone(),
+        };
+        let rows =
+            self.rows.iter().map(|row| Vec::<Value>::from_iter(row.iter().zip(&self.headings).map(cell)));
+        csv_table(&self.headings.join(","), rows)
     }
 
     /// A row's figures, a line for each. A range stands in the place of its figure.

@@ -158,6 +158,7 @@ impl Cells {
                 value: count.vehicles - modelled,
                 per_unit: (weight / (LEAST_SCATTER * variance(count.vehicles.max(*modelled)))).sqrt(),
                 may_be_wrong: true,
+                in_total: weight,
             }
         };
         let mut targets = Vec::from_iter(counts.all.iter().zip(modelled).map(target));
@@ -170,7 +171,7 @@ impl Cells {
         let ones = vec![1.0; self.all.len()];
         let ([trips, mean_m], first) = (self.totals(&ones), targets.len() as u32);
         let per_unit = self.expansion / (BAND_DOUBT * trips);
-        targets.extend([Target { value: 0.0, per_unit, may_be_wrong: false }; BANDS + 1]);
+        targets.extend([Target { value: 0.0, per_unit, may_be_wrong: false, in_total: 0.0 }; BANDS + 1]);
         for (cell, place) in self.all.iter().zip(0..) {
             let excess = cell.trips * (cell.length_m / mean_m.max(1.0) - 1.0) * BAND_DOUBT / LENGTH_DOUBT;
             terms.extend([
@@ -182,14 +183,22 @@ impl Cells {
         let shares = self.bands(&ones).into_iter().map(|[_, share]| share).collect();
         let (causes, kinds) = self.causes();
         Problem {
-            terms,
+            terms: terms.into(),
             targets,
             shares: (first as usize, shares),
-            causes,
+            causes: causes.into(),
             kinds,
             doubts: DOUBTS,
+            own_doubts: Vec::new(),
             most_change,
         }
+    }
+
+    /// Each cell's doubt if its trips were wrong one by one, against that of the cell that the usual trip is in.
+    pub fn chance_doubts(&self) -> Vec<f64> {
+        let sum = |of: fn(f64) -> f64| self.all.iter().map(|cell| of(cell.trips)).sum::<f64>();
+        let usual = sum(|trips| trips * trips) / sum(|trips| trips);
+        self.all.iter().map(|cell| (usual / cell.trips).sqrt()).collect()
     }
 
     /// For each cell, the numbers of the errors that it shares with others; and the kind of each.

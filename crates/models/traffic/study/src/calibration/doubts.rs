@@ -20,14 +20,19 @@ const WEIGHT_OF_THE_REST: f64 = 4.0;
 
 type Matrix = Vec<Vec<f64>>;
 
+pub struct Learnt {
+    /// By target: 1, or less for a count that nothing explains.
+    pub says: Vec<f64>,
+    /// How many times further the counts miss than a sound count would.
+    pub scatter: f64,
+}
+
 impl Problem {
-    /// Gives the say that each target is left with: 1, or less for a count that nothing explains.
-    pub fn learn_doubts(&mut self, check_stop: StopCheck) -> Result<Vec<f64>> {
+    pub fn learn_doubts(&mut self, check_stop: StopCheck) -> Result<Learnt> {
         let numbers = self.sample();
         let (misses, terms) = self.misses_and_terms(&numbers);
-        let covariances = Vec::from_par_iter(
-            (0..CAUSES).into_par_iter().map(|kind| self.covariance(kind, &terms, misses.len())),
-        );
+        let covariance = |kind| self.covariance(kind, &terms, misses.len(), check_stop);
+        let covariances = (0..CAUSES).into_par_iter().map(covariance).collect::<Result<Vec<_>>>()?;
         let first = self.doubts.map(|doubt| doubt * doubt);
         // The counts are first distrusted, or the demand would be bent to a wrong one before that stood out.
         let mut squares = Vec::from_iter(misses.iter().map(|miss| miss * miss));
@@ -62,6 +67,7 @@ impl Problem {
             }
             scatter = ((squares + WEIGHT_OF_THE_SCATTER) / (shown + WEIGHT_OF_THE_SCATTER)).max(1.0);
         }
+        self.weigh_the_total(&numbers, &oddities);
         let mut says = vec![1.0; self.targets.len()];
         for (&number, oddity) in numbers.iter().zip(oddities) {
             self.targets[number].per_unit /= oddity.sqrt();
@@ -69,7 +75,18 @@ impl Problem {
         }
         self.doubts = variances.map(f64::sqrt);
         self.targets.iter_mut().filter(|it| it.may_be_wrong).for_each(|it| it.per_unit /= scatter.sqrt());
-        Ok(says)
+        Ok(Learnt { says, scatter: scatter.sqrt() })
+    }
+
+    /// It is of the counts that were looked at, each by its say, and is as sure as it would be if they were sound.
+    fn weigh_the_total(&mut self, numbers: &[usize], oddities: &[f64]) {
+        let (mut weights, mut variance) = (vec![0.0; self.targets.len()], f64::MIN_POSITIVE);
+        for (&number, oddity) in numbers.iter().zip(oddities) {
+            weights[number] = self.targets[number].in_total / oddity;
+            let doubt = weights[number] / self.targets[number].per_unit;
+            variance += doubt * doubt;
+        }
+        self.targets.iter_mut().zip(weights).for_each(|(it, weight)| it.in_total = weight / variance.sqrt());
     }
 
     /// The numbers of some targets that are fitted counts.
@@ -99,13 +116,20 @@ impl Problem {
     }
 
     /// Of the counts, if each cause of this kind has a variance of 1.
-    fn covariance(&self, kind: usize, terms: &[([u32; 2], f64)], counts: usize) -> Matrix {
+    fn covariance(
+        &self,
+        kind: usize,
+        terms: &[([u32; 2], f64)],
+        counts: usize,
+        check_stop: StopCheck,
+    ) -> Result<Matrix> {
         let of_cause =
             |&([cell, count], amount): &([u32; 2], f64)| ([self.causes[cell as usize][kind], count], amount);
         let mut terms = Vec::from_iter(terms.iter().map(of_cause));
         terms.sort_by_key(|&(key, _)| key);
         let mut covariance = vec![vec![0.0; counts]; counts];
         for own in terms.chunk_by(|one, next| one.0[0] == next.0[0]) {
+            check_stop()?;
             let by_count = own.chunk_by(|one, next| one.0 == next.0);
             let sums = Vec::from_iter(
                 by_count.map(|alike| (alike[0].0[1] as usize, alike.iter().map(|it| it.1).sum::<f64>())),
@@ -114,7 +138,7 @@ impl Problem {
                 sums.iter().for_each(|&(column, other)| covariance[row][column] += amount * other);
             }
         }
-        covariance
+        Ok(covariance)
     }
 }
 
@@ -150,11 +174,11 @@ mod tests {
         let pairs = (0..1600_u32).flat_map(|cell| (0..60).map(move |count| [cell, count]));
         let seen = pairs.filter(|&[cell, count]| mix((cell * 60 + count).into()).is_multiple_of(10));
         let terms = Vec::from_iter(seen.map(|pair| (pair, 10.0)));
-        let mut targets = vec![Target { value: 0.0, per_unit: 1.0, may_be_wrong: true }; 60];
+        let mut targets = vec![Target { value: 0.0, per_unit: 1.0, may_be_wrong: true, in_total: 1.0 }; 60];
         terms.iter().for_each(|&([cell, count], _)| targets[count as usize].value += 10.0 * truth(cell));
         targets[0].value /= 2.0;
         let mut problem = Problem {
-            terms,
+            terms: terms.into(),
             targets,
             shares: (60, Vec::new()),
             causes: (0..1600)
@@ -162,6 +186,7 @@ mod tests {
                 .collect(),
             kinds: (0..6).chain([6; 40]).chain([7; 40]).chain([8; 1600]).collect(),
             doubts: [0.1; CAUSES],
+            own_doubts: Vec::new(),
             most_change: 0.5,
         };
         let error = |problem: &Problem| {

@@ -1,34 +1,42 @@
 //! `tidewarp calibrate`: adjusts a study's demand to counts. `journal/calibration.md` has the reasons.
 //!
 //! A round finds the factors that would fit best if everyone kept their routes, and then lets the new trips find their
-//! equilibrium afresh. The round that fits best is kept. Counts that are held out have no say in either.
+//! equilibrium. The round that fits best is kept. Counts that are held out have no say in either.
 
 mod cells;
 mod doubts;
+mod freedom;
 mod outputs;
+mod page;
 mod passes;
 mod solver;
 
 use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cells::Cells;
-pub use outputs::{CalibrationRecord, OUTPUTS, write_page};
+use doubts::Learnt;
+pub use outputs::{CalibrationRecord, OUTPUTS};
+pub use page::write_page;
+use passes::Driven;
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Folder, Scenario, note};
 use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner, judged_loading};
 use tidewarp_import::ImportedTrips;
 
-use crate::counts::{Count, Counts, Fit};
-use crate::earlier_work;
+use crate::counts::{Count, Counts, Fit, road_draws};
 use crate::names::{roads_of, sample_factors};
 use crate::runner::{ChainRunner, digest_of_runs};
 use crate::study::{State, Study, StudyRecord, describe, percent};
+use crate::{StopCheck, earlier_work};
 
 /// Rounds end once two in a row leave this share of the error.
 const LEFT_BY_GOOD_ROUNDS: f64 = 0.93;
 /// Or once it is no more than chance makes a count differ from day to day.
 const CHANCE_GEH: f64 = 1.0;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 
 /// What the user asked for, and what the study had come to.
 #[derive(Serialize, Deserialize)]
@@ -68,7 +76,7 @@ impl Round {
 }
 
 /// Gives a round's runs names of their own.
-struct InRound<'a, 'b>(&'a mut ChainRunner<'b>, usize);
+struct InRound<'a, 'b>(&'a mut ChainRunner<'b>, String);
 
 impl Runner for InRound<'_, '_> {
     fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {
@@ -101,33 +109,67 @@ impl Calibration {
             runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
         }
         let (counts, check_stop) = (&self.counts, runner.chain.stop_check());
-        let (trips, [flow_factor, _]) = (ImportedTrips::of(&scenario)?, sample_factors(&scenario)?);
-        let mut passes = vec![Box::default(); trips.all.len()];
+        let (trips, [flow_factor, _]) = (Arc::new(ImportedTrips::of(&scenario)?), sample_factors(&scenario)?);
+        let mut driven = Driven {
+            passes: vec![Box::default(); trips.all.len()],
+            routes: vec![Box::default(); trips.all.len()],
+        };
         let judged = |number: usize, scenario, factors, (last, has_settled), modelled: Vec<f64>| {
             let fit = Fit::of(counts, &modelled, Count::is_fitted);
             note(format_args!("round {number}  {}", fit.in_words()));
+            if counts.all.iter().any(Count::is_a_test) {
+                note(format_args!("held out {}", Fit::of(counts, &modelled, Count::is_a_test).in_words()));
+            }
             Round { scenario, factors, last, has_settled, modelled, error: fit.rms_geh }
         };
 
         let demand = (scenario, trips.positions());
         let modelled =
-            passes::read(&mut InRound(&mut runner, 0), &demand, last, counts, &trips, &mut passes)?;
-        let cells = Cells::new(&trips, &roads_of(&demand.0)?, counts);
+            passes::read(&mut InRound(&mut runner, "0".into()), &demand, last, counts, &trips, &mut driven)?;
+        let roads = roads_of(&demand.0)?;
+        let (cells, roads_of_counts) =
+            (Cells::new(&trips, &roads, counts), Vec::from_iter(counts.all.iter().map(road_draws(&roads))));
         let studied = (last.clone(), self.study.converged || self.study.settled);
         let mut rounds = vec![judged(0, demand.0, vec![1.0; cells.all.len()], studied, modelled)];
         for number in 1..=self.most_rounds as usize {
             if runner.chain.has_worked() {
                 outputs::save(self, &mut runner, &cells, &rounds, State::Running)?;
             }
-            let (latest, runner) = (&rounds[number - 1], &mut InRound(&mut runner, number));
+            let latest = &rounds[number - 1];
             let mut problem =
-                cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
-            let says = problem.learn_doubts(&*check_stop)?;
+                cells.problem(counts, &driven.passes, &latest.modelled, &latest.factors, self.most_change);
+            let Learnt { says, scatter } = problem.learn_doubts(&*check_stop)?;
+            let own_doubts = Vec::from_iter(cells.chance_doubts().into_iter().map(|doubt| scatter * doubt));
+            let freedom = problem.free_cells(&roads_of_counts, &own_doubts, &*check_stop)?;
+            if freedom > 0.0 {
+                note(format_args!("  Single pairs of zones are set free, since that helps on roads that are left out."));
+            }
             let factors = problem.solve(&*check_stop)?;
-            let demand =
-                trips.reweighted(&cells.by_trip(&factors), flow_factor).map_err(anyhow::Error::msg)?;
-            let found = self.equilibrium(runner, &demand.0)?;
-            let modelled = passes::read(runner, &demand, &found.0, counts, &trips, &mut passes)?;
+            let reweighted = |routes: Vec<Box<[u16]>>| {
+                let (trips, factors) = (trips.clone(), cells.by_trip(&factors));
+                unless_stopped(&*check_stop, move || trips.reweighted(&factors, &routes, flow_factor))?
+                    .map_err(anyhow::Error::msg)
+            };
+            // The first round makes the large change, and detours that suited the old demand would outlast it.
+            // So it tries an import's routes, which are no use if they lock up.
+            let mut afresh = None;
+            if number == 1 {
+                let (demand, runner) =
+                    (reweighted(Vec::new())?, &mut InRound(&mut runner, "1-afresh".into()));
+                afresh = self
+                    .equilibrium(runner, &demand.0, Iteration::is_locked_up)?
+                    .map(|found| (demand, found));
+            }
+            let runner = &mut InRound(&mut runner, number.to_string());
+            let (demand, found) = match afresh {
+                Some(both) => both,
+                None => {
+                    let demand = reweighted(driven.routes.clone())?;
+                    let found = self.equilibrium(runner, &demand.0, |_| false)?;
+                    (demand, found.context("a study needs one iteration at least")?)
+                }
+            };
+            let modelled = passes::read(runner, &demand, &found.0, counts, &trips, &mut driven)?;
             rounds.push(judged(number, demand.0, factors, found, modelled));
             rounds.iter_mut().for_each(|round| round.judge(counts, &says));
             let (earlier, last_two) = rounds.split_at(number.max(2) - 1);
@@ -141,13 +183,24 @@ impl Calibration {
         outputs::save(self, &mut runner, &cells, &rounds, State::Finished)?.finish(runner.chain)
     }
 
-    /// As `assign` finds it, and whether it has settled.
-    fn equilibrium(&self, runner: &mut InRound, scenario: &Scenario) -> Result<(Iteration, bool)> {
+    /// As `assign` finds it, and whether it has settled. `None` if its first iteration is a false start.
+    fn equilibrium(
+        &self,
+        runner: &mut InRound,
+        scenario: &Scenario,
+        is_a_false_start: fn(&Iteration) -> bool,
+    ) -> Result<Option<(Iteration, bool)>> {
         let mut equilibrium = Equilibrium::start(runner, scenario, self.asked.rule)?;
         for left in (0..self.asked.most_iterations).rev() {
             let iteration = equilibrium.iterate(runner, equilibrium.damping(left))?.clone();
             let number = equilibrium.iterations.len();
             note(format_args!("  iteration {number:3}  {}", describe(&iteration, self.study.expansion)));
+            if number == 1 && is_a_false_start(&iteration) {
+                note(format_args!("  These routes lock up, so the round starts from the study's."));
+                let runs =
+                    [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
+                return runner.0.discard(runs.into_iter().chain(equilibrium.hierarchy())).map(|()| None);
+            }
             if let [.., previous, _] = &equilibrium.iterations[..] {
                 runner.0.discard_iteration(previous, &iteration)?;
             }
@@ -157,7 +210,7 @@ impl Calibration {
         }
         runner.0.discard(equilibrium.hierarchy())?;
         let has_settled = self.asked.ending(&equilibrium.iterations).is_some();
-        Ok((equilibrium.iterations.pop().context("a study needs one iteration at least")?, has_settled))
+        Ok(equilibrium.iterations.pop().map(|last| (last, has_settled)))
     }
 
     fn unsettled_warning(&self, round: &Round) -> Option<String> {
@@ -166,6 +219,23 @@ impl Calibration {
             percent(round.last.gap)
         );
         (!round.has_settled).then_some(doubt)
+    }
+}
+
+/// For long work that cannot look for a stop itself. It is left to end with the program.
+fn unless_stopped<T: Send + 'static>(
+    check_stop: StopCheck,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    // A pool of its own leaves the usual one free to write the report.
+    let (pool, (sender, receiver)) = (rayon::ThreadPoolBuilder::new().build()?, mpsc::channel());
+    std::thread::spawn(move || sender.send(pool.install(work)).ok());
+    loop {
+        check_stop()?;
+        match receiver.recv_timeout(BETWEEN_LOOKS) {
+            Err(mpsc::RecvTimeoutError::Timeout) => {}
+            done => return done.context("the adjusted trips could not be routed"),
+        }
     }
 }
 

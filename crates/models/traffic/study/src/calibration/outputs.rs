@@ -1,21 +1,18 @@
 //! What a calibration leaves in its folder.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use tidewarp::{Chain, Folder};
-use tidewarp_import::{ImportedTrips, Provenance, csv_table};
+use tidewarp_import::{ImportedTrips, Provenance, as_id, as_text, csv_table};
 use tidewarp_model::format_clock;
 use tidewarp_results::Writer;
 
 use super::cells::Cells;
-use super::{Calibration, Round};
+use super::{Calibration, Round, write_page};
 use crate::counts::{Count, Fit};
 use crate::names::roads_of;
-use crate::page;
 use crate::runner::{ChainRunner, check_own};
 use crate::study::State;
 
@@ -61,7 +58,7 @@ pub struct Standing {
 }
 
 /// A row of `validation.csv`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Validated {
     link_id: String,
     screenline: Option<String>,
@@ -86,7 +83,13 @@ impl CalibrationRecord {
 
     pub(super) fn write_validation(&self, folder: &Writer) -> Result<()> {
         let headings = "link_id,screenline,class,from,to,held_out,count,before,after,geh_before,geh_after";
-        Ok(folder.write(VALIDATION, &csv_table(headings, self.counts.iter()))?)
+        let row = |it: &Validated| Validated {
+            link_id: as_id(&it.link_id).into(),
+            screenline: it.screenline.as_deref().map(as_text),
+            class: it.class.as_deref().map(as_text),
+            ..it.clone()
+        };
+        Ok(folder.write(VALIDATION, &csv_table(headings, self.counts.iter().map(row)))?)
     }
 }
 
@@ -175,11 +178,11 @@ fn demand_table(cells: &Cells, round: &Round) -> Result<Vec<u8>> {
             (*after + cells.expansion * cell.trips * factor, *before + cells.expansion * cell.trips);
     }
     let rows = sums.into_iter().map(|((zones, class), [after, before])| {
-        let [from, to] = zones.map(|zone| &cells.zones[zone as usize]);
+        let [from, to] = zones.map(|zone| as_id(&cells.zones[zone as usize]));
         (
             from,
             to,
-            &classes[usize::from(class)].name,
+            as_id(&classes[usize::from(class)].name),
             (1e4 * after).round() / 1e4,
             (1e4 * after / before).round() / 1e4,
         )
@@ -209,7 +212,7 @@ impl CalibrationRecord {
                 "The counts that were held out fit worse than before. The fault may lie in the network or the counts, and not in the demand.".into()
             }),
             (*at_bound > 0.2).then(|| {
-                format!("{:.0}% of the trips are held back by --max-change. Check the demand's scale and period.", 100.0 * at_bound)
+                format!("{:.0}% of the trips are held back by --max-change. If most went the same way, check the demand's scale and period.", 100.0 * at_bound)
             }),
         ];
         doubts.into_iter().flatten().collect()
@@ -236,11 +239,4 @@ impl CalibrationRecord {
             after.mean_length_m / 1000.0,
         )
     }
-}
-
-pub fn write_page(folder: &Folder) -> Result<PathBuf> {
-    let Some(record) = CalibrationRecord::of(folder)? else { return page::write_empty(folder) };
-    let (body, script) =
-        (include_str!("../../assets/calibration.html"), include_str!("../../assets/calibration.js"));
-    page::write(folder, body, &[script], json!({ "calibration": record }))
 }

@@ -13,7 +13,15 @@ use super::{InRound, counted_loading};
 use crate::counts::{Counts, Volumes};
 use crate::names::roads_of;
 
-/// Reads a round's routes. Each of the study's trips takes the counts that its last copy passes.
+/// For each of the study's trips, what the last copy of it did.
+pub struct Driven {
+    /// The counts that it passed.
+    pub passes: Vec<Box<[u32]>>,
+    /// The exits of its route.
+    pub routes: Vec<Box<[u16]>>,
+}
+
+/// Reads a round's routes into `driven`.
 /// `parents` has the trip that each of the round's copies. Gives the vehicles that the round has for each count.
 pub fn read(
     runner: &mut InRound,
@@ -21,12 +29,12 @@ pub fn read(
     last: &Iteration,
     counts: &Counts,
     trips: &ImportedTrips,
-    passes: &mut [Box<[u32]>],
+    driven: &mut Driven,
 ) -> Result<Vec<f64>> {
     let roads = roads_of(scenario)?;
     let loading = counted_loading(scenario, last, roads.bin_ms);
     let counted = runner.run("counts", loading.clone(), &[&last.plans])?;
-    let chain = &mut runner.0.chain;
+    let (check_stop, chain) = (runner.0.chain.stop_check(), &mut runner.0.chain);
     let mut volumes = Volumes::new(counts);
     chain.fetch(&counted.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| volumes.add(row));
 
@@ -45,6 +53,7 @@ pub fn read(
     for (origin, plan) in
         (0..roads.intersections).flat_map(|lp| plans.from(lp).iter().map(move |plan| (lp, plan)))
     {
+        check_stop()?;
         let (parent, arcs) =
             (parents[plan.trip as usize] as usize, Vec::from_iter(router.graph.follow(origin, plan, &plans)));
         let (trip, mut own) = (&trips.all[parent], Vec::new());
@@ -59,7 +68,10 @@ pub fn read(
                 }
             }
         }
-        passes[parent] = own.into();
+        driven.passes[parent] = own.into();
+        let tails = [origin].into_iter().chain(arcs.iter().map(|&arc| router.graph.arc(arc).to));
+        driven.routes[parent] =
+            arcs.iter().zip(tails).map(|(arc, tail)| (arc - router.graph.arc_id(tail, 0)) as u16).collect();
     }
     [&counted, &last.loading, &last.plans].iter().try_for_each(|run| chain.keep_only_here(&run.id))?;
     // A link's rows do not tell classes apart.

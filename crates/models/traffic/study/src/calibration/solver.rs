@@ -3,6 +3,7 @@
 //! Its floats are only added, multiplied, divided and rooted, in a fixed order, so every machine finds the same.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use anyhow::Result;
 
@@ -26,65 +27,84 @@ pub struct Target {
     /// One over the miss that would be no surprise.
     pub per_unit: f64,
     pub may_be_wrong: bool,
+    /// What its miss adds to that of all the counts together. Wrong routes cancel there, so that is held closely.
+    pub in_total: f64,
 }
 
+impl Target {
+    pub fn cost_and_pull(&self, sum: f64) -> [f64; 2] {
+        let miss = (sum - self.value) * self.per_unit;
+        let easing =
+            if self.may_be_wrong { (1.0 + miss * miss / (LARGEST_PULL * LARGEST_PULL)).sqrt() } else { 1.0 };
+        [miss * miss / (1.0 + easing), miss / easing * self.per_unit]
+    }
+}
+
+#[derive(Clone)]
 pub struct Problem {
     /// A cell, a target, and what the first adds to the second with a factor of 1.
-    pub terms: Vec<([u32; 2], f32)>,
+    pub terms: Arc<[([u32; 2], f32)]>,
     pub targets: Vec<Target>,
     /// From this one on, some targets are to keep these shares of their sum.
     pub shares: (usize, Vec<f64>),
     /// A cell's change is the sum of its causes, each in units of its doubt.
-    pub causes: Vec<[u32; CAUSES]>,
+    pub causes: Arc<[[u32; CAUSES]]>,
     /// By cause, its place in those arrays.
     pub kinds: Vec<u8>,
     /// By kind.
     pub doubts: [f64; CAUSES],
+    /// By cell, the doubt of a cause that it shares with no other. It is empty unless cells are free to meet the counts singly.
+    pub own_doubts: Vec<f64>,
     pub most_change: f64,
 }
 
 impl Problem {
     /// Gives each cell's factor.
     pub fn solve(&self, check_stop: StopCheck) -> Result<Vec<f64>> {
-        let mut causes = vec![0.0; self.kinds.len()];
+        let mut causes = vec![0.0; self.kinds.len() + self.own_doubts.len()];
         minimise(&mut causes, &self.scales(), |causes| self.cost(causes), check_stop)?;
         Ok(self.factors(&causes).into_iter().map(|[factor, _]| factor).collect())
     }
 
     /// Each with its slope. They come ever nearer to their bounds, and never reach them.
     fn factors(&self, causes: &[f64]) -> Vec<[f64; 2]> {
-        let factor = |own: &[u32; CAUSES]| {
+        let factor = |(cell, shared): (usize, &[u32; CAUSES])| {
+            let own = self.own_doubts.get(cell).map_or(0.0, |doubt| doubt * causes[self.kinds.len() + cell]);
             let change = own
-                .iter()
-                .zip(self.doubts)
-                .map(|(&cause, doubt)| causes[cause as usize] * doubt)
-                .sum::<f64>();
+                + shared
+                    .iter()
+                    .zip(self.doubts)
+                    .map(|(&cause, doubt)| causes[cause as usize] * doubt)
+                    .sum::<f64>();
             let nearness = (change / self.most_change) * (change / self.most_change);
             let shrinking = 1.0 / (1.0 + nearness * nearness).sqrt().sqrt();
             [1.0 + change * shrinking, shrinking / (1.0 + nearness * nearness)]
         };
-        self.causes.iter().map(factor).collect()
+        self.causes.iter().enumerate().map(factor).collect()
+    }
+
+    /// What each target comes to.
+    pub fn sums(&self, factor: impl Fn(usize) -> f64) -> Vec<f64> {
+        let mut sums = vec![0.0; self.targets.len()];
+        for &([cell, target], amount) in &*self.terms {
+            sums[target as usize] += f64::from(amount) * factor(cell as usize);
+        }
+        sums
     }
 
     /// And its gradient.
     fn cost(&self, causes: &[f64]) -> (f64, Vec<f64>) {
-        let (factors, mut sums) = (self.factors(causes), vec![0.0; self.targets.len()]);
-        for &([cell, target], amount) in &self.terms {
-            sums[target as usize] += f64::from(amount) * factors[cell as usize][0];
-        }
+        let factors = self.factors(causes);
+        let mut sums = self.sums(|cell| factors[cell][0]);
         let (first, shares) = &self.shares;
         let all: f64 = sums[*first..][..shares.len()].iter().sum();
         sums[*first..].iter_mut().zip(shares).for_each(|(sum, share)| *sum -= share * all);
-        let mut cost = dot(causes, causes) / 2.0;
-        let pull = |(sum, target): (&f64, &Target)| {
-            let miss = (sum - target.value) * target.per_unit;
-            let easing = if target.may_be_wrong {
-                (1.0 + miss * miss / (LARGEST_PULL * LARGEST_PULL)).sqrt()
-            } else {
-                1.0
-            };
-            cost += miss * miss / (1.0 + easing);
-            miss / easing * target.per_unit
+        let total: f64 = sums.iter().zip(&self.targets).map(|(sum, it)| it.in_total * (sum - it.value)).sum();
+        let mut cost = (dot(causes, causes) + total * total) / 2.0;
+        let pull = |(&sum, target): (&f64, &Target)| {
+            let [own, pull] = target.cost_and_pull(sum);
+            cost += own;
+            pull + total * target.in_total
         };
         let pulls = sums.iter().zip(&self.targets).map(pull).collect();
         let gradient = self.on_causes(pulls, &factors);
@@ -97,18 +117,22 @@ impl Problem {
         let on_all = dot(&pulls[*first..], shares);
         pulls[*first..][..shares.len()].iter_mut().for_each(|pull| *pull -= on_all);
         let (mut on_cells, mut on_causes) = (vec![0.0; factors.len()], vec![0.0; self.kinds.len()]);
-        for &([cell, target], amount) in &self.terms {
+        for &([cell, target], amount) in &*self.terms {
             on_cells[cell as usize] += f64::from(amount) * pulls[target as usize];
         }
-        for ((causes, pull), [_, slope]) in self.causes.iter().zip(on_cells).zip(factors) {
+        for ((causes, pull), [_, slope]) in self.causes.iter().zip(&on_cells).zip(factors) {
             causes.iter().for_each(|&cause| on_causes[cause as usize] += pull * slope);
         }
-        on_causes.iter().zip(&self.kinds).map(|(pull, &kind)| pull * self.doubts[usize::from(kind)]).collect()
+        let shared =
+            on_causes.iter().zip(&self.kinds).map(|(pull, &kind)| pull * self.doubts[usize::from(kind)]);
+        let own = self.own_doubts.iter().zip(on_cells).zip(factors);
+        shared.chain(own.map(|((doubt, pull), [_, slope])| doubt * pull * slope)).collect()
     }
 
     /// One over the cost's curvature along each cause, from pulls with random signs. They differ a millionfold.
     fn scales(&self) -> Vec<f64> {
-        let (unchanged, mut curvatures) = (vec![[1.0; 2]; self.causes.len()], vec![1.0; self.kinds.len()]);
+        let (unchanged, mut curvatures) =
+            (vec![[1.0; 2]; self.causes.len()], vec![1.0; self.kinds.len() + self.own_doubts.len()]);
         for probe in 0..PROBES {
             let pull = |(target, number): (&Target, u64)| {
                 target.per_unit * (2.0 * (mix(number * PROBES + probe) % 2) as f64 - 1.0)

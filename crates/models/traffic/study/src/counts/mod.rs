@@ -123,17 +123,7 @@ impl Counts {
         let (file, roads) = (source.path.display(), roads_of(scenario)?);
         ensure!(roads.is_imported(), "only the study of an imported network can be calibrated");
         let (mut counts, says_which) = Self::of(source, scenario, &roads, true)?;
-        // The other direction, or another hour, would give a road's count away.
-        let ends = BTreeMap::from_iter(
-            roads.links().map(|link| (link.id, [link.from.min(link.to), link.from.max(link.to)])),
-        );
-        let draw = |count: &Count| {
-            let [one, other] = ends[&count.links[0]].map(|end| roads.intersection_name(end));
-            [one, other]
-                .map(|id| id.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))))
-                .into_iter()
-                .fold(0, u64::wrapping_add)
-        };
+        let draw = road_draws(&roads);
         let of_roads = |count: &&mut Count| !says_which && !count.link_id.is_empty() && count.weight > 0.0;
         let draws = BTreeSet::from_iter(counts.all.iter_mut().filter(of_roads).map(|count| draw(count)));
         let first_fitted = draws.iter().nth((holdout * draws.len() as f64) as usize);
@@ -263,6 +253,18 @@ impl Counts {
                 (sum.vehicles + count.vehicles, sum.is_held_out && count.is_held_out);
         }
         self.all.extend(sums.into_values());
+    }
+}
+
+/// Gives the same random number to all the counts of a road. The other direction, or another hour, would give a count away.
+pub fn road_draws(roads: &Roads) -> impl Fn(&Count) -> u64 {
+    let ends = BTreeMap::from_iter(
+        roads.links().map(|link| (link.id, [link.from.min(link.to), link.from.max(link.to)])),
+    );
+    move |count| {
+        let ids = ends[&count.links[0]].map(|end| roads.intersection_name(end));
+        let draws = ids.map(|id| id.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))));
+        draws.into_iter().fold(0, u64::wrapping_add)
     }
 }
 

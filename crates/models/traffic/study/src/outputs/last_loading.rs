@@ -3,10 +3,11 @@
 use anyhow::Result;
 use rayon::prelude::*;
 use tidewarp::{Chain, EarlierRun, Model, Needs, Scenario, Time};
-use tidewarp_assign::{BaseNetwork, Graph, Iteration, Loading, Router, TravelTimes, gap_sample_table};
+use tidewarp_assign::{BaseNetwork, Graph, Iteration, Loading, Reach, Router, TravelTimes, gap_sample_table};
 use tidewarp_import::Imported;
 use tidewarp_report::Roads;
 use tidewarp_results::Writer;
+use tidewarp_traffic::rules::ClassId;
 use tidewarp_traffic::{City, Link};
 
 use super::parquet_file::{column, write, write_batches};
@@ -67,7 +68,7 @@ pub fn write_case(
 }
 
 impl LastLoading {
-    fn read(scenario: &Scenario, loading: &EarlierRun) -> Result<Self> {
+    pub fn read(scenario: &Scenario, loading: &EarlierRun) -> Result<Self> {
         fn graph<N: BaseNetwork>(scenario: &Scenario) -> Result<Graph> {
             Ok(Graph::new(&Loading::<N>::from_scenario(scenario)?.network.roads))
         }
@@ -94,6 +95,16 @@ impl LastLoading {
 
     pub fn link(&self, arc: u32) -> &Link {
         &self.links[self.positions[arc as usize] as usize]
+    }
+
+    pub fn has_tolls(&self) -> bool {
+        self.router.graph.rules_for(0).is_some_and(|(rulebook, _)| !rulebook.rules().tolls.is_empty())
+    }
+
+    /// What a way costs beyond its time, as money.
+    pub fn toll(&self, Reach { cost_ms, elapsed_ms }: Reach, class: ClassId) -> f64 {
+        f64::from(cost_ms - elapsed_ms) / 3_600_000.0
+            * self.roads.rules.classes[usize::from(class)].money_an_hour()
     }
 
     pub fn arc(&self, link: &Link) -> u32 {

@@ -12,11 +12,14 @@ mod trip_sums;
 mod zones;
 
 pub use iterations::write_iterations;
-pub use last_loading::{GAP_SAMPLE, prepare_last_iteration, write_case};
+pub use last_loading::{GAP_SAMPLE, LastLoading, prepare_last_iteration, write_case};
 pub use link_volumes::write_link_volumes;
+pub use omx::{Matrix, OmxFile};
 pub use ranked_travel::{OF_RANKED_TRAVEL, RankedSeed, Travel, write_ranked_travel};
+pub use skims::{Cell, skim};
 use tidewarp_report::measures::LINK_VOLUMES;
 pub use trip_sums::{write_speed_sums, write_trip_sums};
+pub use zones::{Zone, omx_numbers, zones};
 
 pub const ORIGIN_WAITS: &str = "origin_waits.parquet";
 pub const OF_A_STUDY: [&str; 6] =

@@ -1,30 +1,25 @@
 //! The Open Matrix format, version 0.2: square matrices in an HDF5 file.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use anyhow::Result;
 use rust_hdf5::format::messages::filter::{FilterPipeline, apply_filters};
 use rust_hdf5::{DatatypeMessage, H5Dataset, H5File, H5Group};
-use tidewarp::Folder;
-use tidewarp_results::Writer;
 
 const VERSION: &[u8] = b"0.2";
 const DEFLATION: u32 = 1;
 const LOOKUP: &str = "zone";
 
-pub struct OmxFile<'a> {
-    folder: &'a Writer,
-    draft: PathBuf,
+pub struct OmxFile {
     file: H5File,
     data: H5Group,
     zones: u64,
 }
 
-impl<'a> OmxFile<'a> {
+impl OmxFile {
     /// The zones are given under the usual name, and under that of the demand's own lookup.
-    pub fn create(folder: &'a Writer, lookup: Option<&str>, zones: &[i32]) -> Result<Self> {
-        let draft = folder.place(format!("{}omx", Folder::DRAFT_PREFIX));
-        let file = H5File::create(&draft)?;
+    pub fn create(path: &Path, lookup: Option<&str>, zones: &[i32]) -> Result<Self> {
+        let file = H5File::create(path)?;
         file.set_attr_typed(
             "OMX_VERSION",
             DatatypeMessage::fixed_string(VERSION.len() as u32),
@@ -35,7 +30,7 @@ impl<'a> OmxFile<'a> {
         for name in [LOOKUP].into_iter().chain(lookup.filter(|name| *name != LOOKUP)) {
             lookups.new_dataset::<i32>().shape([zones.len() as u64]).create(name)?.write_raw(zones)?;
         }
-        Ok(Self { folder, draft, data: file.create_group("data")?, file, zones: zones.len() as u64 })
+        Ok(Self { data: file.create_group("data")?, file, zones: zones.len() as u64 })
     }
 
     /// Readers take only chunked datasets for matrices.
@@ -49,10 +44,9 @@ impl<'a> OmxFile<'a> {
         Ok(Matrix(matrix.create(name)?))
     }
 
-    pub fn publish(self, name: &str) -> Result<()> {
+    pub fn close(self) -> Result<()> {
         drop(self.data);
-        self.file.close()?;
-        Ok(self.folder.publish_draft(&self.draft, name)?)
+        Ok(self.file.close()?)
     }
 }
 

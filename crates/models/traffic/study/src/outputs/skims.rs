@@ -13,7 +13,7 @@ use tidewarp_traffic::rules::{ClassId, Hours};
 use super::last_loading::LastLoading;
 use super::omx::{Matrix, OmxFile};
 use super::parquet_file::{LargeFile, column, write};
-use super::zones::{Zone, zones};
+use super::zones::{Zone, omx_numbers, zones};
 use crate::StopCheck;
 
 /// Only so many are held at once, since a table between nodes has billions.
@@ -24,7 +24,7 @@ const BLOCKS_AT_A_TIME: usize = 8;
 const MEASURES: [&str; 4] = ["time_s", "distance_m", "toll", "cost_s"];
 
 /// `None` if there is no way.
-type Cell = Option<[f32; MEASURES.len()]>;
+pub type Cell = Option<[f32; MEASURES.len()]>;
 
 /// For each period that has one of these minutes, which count from the start.
 pub fn write_skims(
@@ -38,10 +38,7 @@ pub fn write_skims(
     let mut periods =
         BTreeSet::from_iter(minutes.iter().map(|minute| start + minute * 60_000 / period_ms * period_ms));
     periods.extend(periods.is_empty().then_some(start));
-    // OMX names zones by whole numbers, in which `01` is `1`.
-    let numbers = zones.iter().map(|zone| zone.id.parse().ok()).collect::<Option<Vec<i32>>>();
-    let numbers = numbers.filter(|numbers| BTreeSet::from_iter(numbers).len() == zones.len());
-    let numbers = numbers.unwrap_or_else(|| (1..=zones.len() as i32).collect());
+    let numbers = omx_numbers(&zones);
     let numbered: Vec<_> = zones.iter().zip(&numbers).collect();
     let first = |zone: &Zone| zone.intersections.first().copied();
     let columns = vec![
@@ -54,11 +51,10 @@ pub fn write_skims(
     write(folder, "zones.parquet", columns)?;
 
     let lookup = loading.roads.labels().and_then(|labels| labels.zoning.lookup.as_deref());
-    let (omx, zones) = (OmxFile::create(folder, lookup, &numbers)?, &zones);
+    let omx_draft = folder.place(format!("{}omx", Folder::DRAFT_PREFIX));
+    let (omx, zones) = (OmxFile::create(&omx_draft, lookup, &numbers)?, &zones);
     let classes = &loading.roads.rules.classes;
-    let has_tolls =
-        loading.router.graph.rules_for(0).is_some_and(|(rulebook, _)| !rulebook.rules().tolls.is_empty());
-    let measures = &MEASURES[..if has_tolls { 4 } else { 2 }];
+    let measures = &MEASURES[..if loading.has_tolls() { 4 } else { 2 }];
     let class_name = |class: ClassId| (classes.len() > 1).then(|| classes[usize::from(class)].name.as_str());
     let matrices = |(period, class): (Time, ClassId)| {
         let suffix = class_name(class).map_or(String::new(), |name| format!("_{}", name.replace('/', "%2F")));
@@ -123,11 +119,12 @@ pub fn write_skims(
     }
     parquet.close()?;
     folder.publish_draft(&draft, "skims.parquet")?;
-    omx.publish("skims.omx")
+    omx.close()?;
+    Ok(folder.publish_draft(&omx_draft, "skims.omx")?)
 }
 
 /// By origin and destination, found on all cores.
-fn skim(
+pub fn skim(
     loading: &LastLoading,
     origins: &[Zone],
     zones: &[Zone],
@@ -173,9 +170,8 @@ fn skim(
 
 /// The way that a search found to an intersection.
 fn measure(loading: &LastLoading, search: &Search, metres: &mut Vec<f32>, class: ClassId, to: LpId) -> Cell {
-    let Reach { cost_ms, elapsed_ms } = search.reach(to)?;
+    let reach @ Reach { cost_ms, elapsed_ms } = search.reach(to)?;
     let distance_m = search.sum_along(to, metres, |arc| loading.link(arc).length_m);
-    let toll = f64::from(cost_ms - elapsed_ms) / 3_600_000.0
-        * loading.roads.rules.classes[usize::from(class)].money_an_hour();
+    let toll = loading.toll(reach, class);
     Some([elapsed_ms as f32 / 1000.0, distance_m, toll as f32, cost_ms as f32 / 1000.0])
 }

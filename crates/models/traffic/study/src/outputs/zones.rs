@@ -1,6 +1,6 @@
 //! The zones of the skims.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
@@ -29,6 +29,13 @@ pub fn zones(loading: &LastLoading) -> Vec<Zone> {
         }
     }
     zones
+}
+
+/// OMX names zones by whole numbers, in which `01` is `1`. Zones with other ids are numbered in their order.
+pub fn omx_numbers(zones: &[Zone]) -> Vec<i32> {
+    let numbers = zones.iter().map(|zone| zone.id.parse().ok()).collect::<Option<Vec<i32>>>();
+    let numbers = numbers.filter(|numbers| BTreeSet::from_iter(numbers).len() == zones.len());
+    numbers.unwrap_or_else(|| (1..=zones.len() as i32).collect())
 }
 
 /// A zone for each cell that has roads, at the intersection nearest its middle. They count from the south-west, by rows.

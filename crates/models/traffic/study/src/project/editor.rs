@@ -10,7 +10,8 @@ use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{Classes, Movement, Rulebook, Rules, SignalPlan};
 
-use super::figures::{HOUR_MS, whole_ms};
+use super::corridor::links_along;
+use super::figures::{HOUR_MS, one_of, whole_ms};
 use crate::guessed_units::GuessedUnits;
 
 pub struct Editor<'a> {
@@ -210,8 +211,11 @@ impl<'a> Editor<'a> {
         items.iter().zip(names).map(find).collect()
     }
 
-    /// A table's `links`, each once.
+    /// A table's `links`, or those of its `street`, each once.
     pub fn links_of(&self, table: &Setting) -> Result<Vec<Link>, ScenarioError> {
+        if let Some((_, true)) = one_of(table, &[("links", false), ("street", true)])? {
+            return links_along(self, table);
+        }
         let (list, mut seen) = (table.get("links"), HashSet::new());
         let roads = self.roads_named(&list)?;
         match roads.iter().position(|links| !links.iter().all(|link| seen.insert(link.id))) {

@@ -2,6 +2,7 @@
 
 mod additions;
 mod connections;
+mod corridor;
 mod editor;
 mod figures;
 mod links;
@@ -62,16 +63,16 @@ const TABLES: [(&str, Edit, &str); 10] = [
         additions::link,
         "id from to length_m length_km length_ft length_mi speed_kph speed_mph lanes capacity two_way",
     ),
-    ("close", links::close, "links lift from to"),
-    ("widen", links::widen, "links lanes from to"),
+    ("close", links::close, "links street ends one_way lift from to"),
+    ("widen", links::widen, "links street ends one_way lanes from to"),
     (
         "change",
         links::change,
-        "links lanes capacity capacity_factor speed_kph speed_mph speed_factor from to",
+        "links street ends one_way lanes capacity capacity_factor speed_kph speed_mph speed_factor from to",
     ),
-    ("toll", rules::toll, "links cordon price classes from to"),
+    ("toll", rules::toll, "links street ends one_way cordon price classes from to"),
     ("toll_road", toll_roads::join, "links part_of"),
-    ("restrict", rules::restrict, "links classes allow from to"),
+    ("restrict", rules::restrict, "links street ends one_way classes allow from to"),
     ("ban", rules::ban, "links nodes classes penalty lift from to"),
     ("signal", signals::signal, "node cycle offset greens remove from to"),
 ];
@@ -92,10 +93,14 @@ impl Project {
         let (guessed, confirmed) = GuessedUnits::read(&confirm, caveats.guesses)?;
         let trusts_lengths = confirm.get("lengths").or(false).flag()?;
         // A wrong key is named first, since it is the cause of whatever else would seem to be missing.
-        let mut edits = Vec::new();
+        let (mut edits, mut strays) = (Vec::new(), Vec::new());
         for (kind, edit, keys) in TABLES {
             for table in root.get(kind).list()? {
                 keys.split(' ').for_each(|key| drop(table.get(key)));
+                let has = |key| keys.contains("street") && table.get(key).optional().is_some();
+                if let Some(key) = ["ends", "one_way"].into_iter().find(|key| has(key) && !has("street")) {
+                    strays.push(table.get(key).error("expected a `street` beside it"));
+                }
                 edits.push((edit, table));
             }
         }
@@ -107,6 +112,7 @@ impl Project {
                 .for_each(|green| drop(signals::GREEN_KEYS.map(|key| green.get(key))));
         }
         root.refuse_unknown_keys()?;
+        strays.into_iter().try_for_each(Err)?;
         if edits.is_empty() {
             let kinds = TABLES.map(|(kind, ..)| format!("[[{kind}]]"));
             return Err(root

@@ -12,7 +12,7 @@ use super::figures::{hours, one_of, short_ms};
 const MOST_LINKS_IN_A_TURN: usize = 12;
 
 pub fn toll(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
-    let links = match one_of(table, &[("links", false), ("cordon", true)])? {
+    let links = match one_of(table, &[("links", false), ("street", false), ("cordon", true)])? {
         Some((cordon, true)) => links_into(editor, &cordon)?,
         _ => editor.links_of(table)?,
     };

@@ -145,7 +145,7 @@ fn unsettled(projects: &[Ranked], state: State) -> Option<String> {
     let names =
         Vec::from_iter(projects.iter().filter(|it| !it.settled).map(|it| format!("`{}`", it.project)));
     let text = format!(
-        "These have not settled, so their places are unsure. The report says why: {}.",
+        "These have not settled, so their places are unsure: {}. Each one's own warnings say why.",
         names.join(", ")
     );
     (!names.is_empty()).then_some(text)
@@ -167,7 +167,7 @@ impl RankingRecord {
             let verdict = it.verdict.as_ref();
             let benefit = verdict.and_then(|it| it.appraisal.as_ref()?.net_benefit);
             (
-                (&it.project, cells(verdict.map(|it| it.vehicle_hours_saved))),
+                (tidewarp_import::as_text(&it.project), cells(verdict.map(|it| it.vehicle_hours_saved))),
                 verdict.map_or(Effect::Unknown, |it| it.effect),
                 (it.rank, it.best_rank, it.worst_rank, it.settled, verdict.map_or(0, |it| it.iterations)),
                 (it.cost, cells(it.hours_per_cost)),

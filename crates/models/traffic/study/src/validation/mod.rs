@@ -14,6 +14,7 @@ use flows::Flows;
 pub use journeys::JourneysFile;
 use journeys::{JourneyTime, Journeys};
 use link_times::LinkTimes;
+pub(crate) use page::{base_map, line};
 use tidewarp::report::Run;
 use tidewarp::{Exit, Folder, Scenario, note};
 use tidewarp_report::Roads;

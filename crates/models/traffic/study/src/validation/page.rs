@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use serde_json::{Value, json};
+use tidewarp_report::{Roads, street_names};
 use tidewarp_traffic::Link;
 
 use super::flows::{Flow, Sum};
@@ -22,7 +23,7 @@ impl Validation {
             showHeader(report.name, 'A study against what was observed', report.warnings);
             offerOtherUnits();
             showValidation(report);";
-        let mut data = json!({ "name": name, "warnings": warnings });
+        let mut data = json!({ "name": name, "warnings": warnings, "in_miles": self.roads.is_in_miles() });
         self.add_to(&mut data);
         page::html(Self::BODY, &[script], &data)
     }
@@ -30,21 +31,14 @@ impl Validation {
     /// For `showValidation`.
     pub(crate) fn add_to(&self, data: &mut Value) {
         let counted = HashSet::<_>::from_iter(self.flows.all.iter().flat_map(|flow| &flow.count.links));
-        let (mut links, mut drawn) = (HashMap::new(), Vec::new());
-        for link in self.roads.links() {
-            links.extend(counted.contains(&link.id).then_some((link.id, link)));
-            drawn.push((link.headway_ms, link.id, [link.from, link.to]));
-            if drawn.len() == 2 * MOST_DRAWN {
-                drawn.sort_unstable();
-                drawn.truncate(MOST_DRAWN);
-            }
-        }
+        let links = self.roads.links().filter(|link| counted.contains(&link.id));
+        let links = HashMap::from_iter(links.map(|link| (link.id, link)));
         let [_, summary, journey_times, _] = self.sheets().map(|sheet| sheet.records());
         let (screenlines, summary) =
             summary.into_iter().partition::<Vec<_>, _>(|row| row["by"] == "screenline");
         let criterion = |it: &Criterion| json!({ "source": it.source, "what": it.what, "target": it.target_in_words(), "value": it.value_in_words(), "outcome": it.outcome() });
         let with_course = |(mut row, time): (Value, &JourneyTime)| {
-            let step = |(&(link, observed), modelled): (&(Link, Option<f64>), &f64)| json!({ "length_m": link.length_m, "observed": observed, "modelled": *modelled as f32, "line": self.line([link.from, link.to]) });
+            let step = |(&(link, observed), modelled): (&(Link, Option<f64>), &f64)| json!({ "length_m": link.length_m, "observed": observed, "modelled": *modelled as f32, "line": line(&self.roads, [link.from, link.to]) });
             row["steps"] = time.journey.steps.iter().zip(&time.modelled_s).map(step).collect();
             row
         };
@@ -53,16 +47,9 @@ impl Validation {
             "criteria": Vec::from_iter(self.criteria.iter().map(criterion)),
             "summary": summary,
             "journeys": Vec::from_iter(journey_times.into_iter().zip(&self.journeys).map(with_course)),
-            "lines": Vec::from_iter(drawn.into_iter().map(|(.., ends)| self.line(ends))),
+            "map": base_map(&self.roads),
             "warnings": self.warnings,
         });
-    }
-
-    fn line(&self, ends: [u32; 2]) -> Vec<f64> {
-        ends.into_iter()
-            .flat_map(|end| self.roads.location(end))
-            .map(|along| (along * 1e3).round() / 1e3)
-            .collect()
     }
 
     fn counts(&self, links: &HashMap<u32, Link>, screenlines: Vec<Value>) -> Value {
@@ -78,7 +65,7 @@ impl Validation {
                 "held_out": count.is_held_out,
                 "geh": flow.geh(),
                 "passes": flow.passes(),
-                "line": link.map(|link| self.line([link.from, link.to])),
+                "line": link.map(|link| line(&self.roads, [link.from, link.to])),
             })
         };
         let [main, held_out] = self.flows.of_links();
@@ -95,4 +82,22 @@ impl Validation {
             "screenlines": screenlines,
         })
     }
+}
+
+/// The roads on which `showErrors` draws counts and journeys.
+pub fn base_map(roads: &Roads) -> Value {
+    let mut drawn = Vec::new();
+    for link in roads.links() {
+        drawn.push((link.headway_ms, link.id, [link.from, link.to]));
+        if drawn.len() == 2 * MOST_DRAWN {
+            drawn.sort_unstable();
+            drawn.truncate(MOST_DRAWN);
+        }
+    }
+    let lines = Vec::from_iter(drawn.into_iter().map(|(.., ends)| line(roads, ends)));
+    json!({ "lines": lines, "names": street_names(roads, |at| at.map(|along| along as f32)) })
+}
+
+pub fn line(roads: &Roads, ends: [u32; 2]) -> Vec<f64> {
+    ends.into_iter().flat_map(|end| roads.location(end)).map(|along| (along * 1e3).round() / 1e3).collect()
 }

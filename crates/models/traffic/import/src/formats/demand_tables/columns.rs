@@ -33,6 +33,8 @@ pub struct Says {
     pub class: bool,
     /// The names that `--modes` may have.
     pub modes: Vec<String>,
+    /// Those of `--occupancies` that were used.
+    pub occupied: Vec<String>,
     pub repeated_pairs: Option<usize>,
     pub reading: Option<Reading>,
 }
@@ -58,7 +60,7 @@ pub fn read(
         }
         return square::read(table, trips).map(|()| Says::default());
     }
-    let mut survey = Survey::new(&mut table, reading, file, options)?;
+    let mut survey = Survey::new(&mut table, reading, file, options, notes)?;
     let mut others = OtherColumns::of(&table);
     survey.gather(&mut table, &mut others, trips, notes)?;
     let mut says = survey.settle_labels(&table)?;
@@ -80,7 +82,7 @@ pub fn read(
         .iter()
         .for_each(|guess| notes.guess(format!("in {name}, {guess} (state its role in demand.toml)")));
     let labels = || reading.labels.iter().flat_map(|(_, labels)| labels);
-    if labels()
+    if !survey.is_activitysims() && labels()
         .any(|it| !it.is_stated && it.role.vehicles().is_some_and(|it| it.persons_per_vehicle.is_some()))
     {
         notes.guess(format!(

@@ -22,6 +22,8 @@ use crate::units::{HOUR, LATEST};
 const MINUTE: Time = HOUR / 60;
 /// More are not minutes, of a day and its night.
 const MOST_MINUTES: f64 = 2880.0;
+/// A day has so many quarters of an hour.
+const MOST_PERIODS: f64 = 96.0;
 
 /// The vehicles of a row that gives a moment leave so far apart, at about half of what a lane passes, within a limit.
 const HEADWAY_MS: f64 = 4000.0;
@@ -165,6 +167,15 @@ impl<'a> Departures<'a> {
         let text = row.id(self.column).unwrap_or_default();
         if let Some(period) = parse_span(text).and_then(Period::checked) {
             return Ok(When::Span(period));
+        }
+        if let Some(first) = self.options.depart_periods.filter(|_| !text.is_empty()) {
+            let number = text.parse::<Time>().ok().filter(|number| (1..=LATEST).contains(number));
+            let offset = number.map(|number| (number - 1) * Time::from(first.length));
+            let start =
+                offset.filter(|&offset| offset < 24 * HOUR).map(|offset| offset + Time::from(first.start));
+            let period = start.and_then(|start| Period::checked(start..start + Time::from(first.length)));
+            let fix = format!("number the periods of one day from 1, which is {first} (--depart-periods)");
+            return period.map(When::Span).ok_or_else(|| row.wrong(self.column, fix));
         }
         if (!self.are_moments() && !text.contains(':'))
             || !text.starts_with(|c: char| c.is_ascii_digit() || c == '-')
@@ -326,10 +337,13 @@ impl<'a> Departures<'a> {
             _ => {
                 let problem =
                     format!("{} is {largest}, in a unit that the file does not state", self.heading);
-                return Err(place.error(
-                    problem,
-                    "give --depart-unit minutes, seconds or clock, or write times such as 07:30",
-                ));
+                let may_be_periods =
+                    largest <= MOST_PERIODS && self.numbers().all(|(it, _)| it.fract() == 0.0);
+                let periods = "if these are numbered periods, give the first one's times, as in --depart-periods 03:00-03:30. Otherwise ";
+                let units = "give --depart-unit minutes, seconds or clock, or write times such as 07:30";
+                return Err(
+                    place.error(problem, format!("{}{units}", if may_be_periods { periods } else { "" }))
+                );
             }
         };
         let (heading, file) = (&self.heading, file_name(&self.file.path));

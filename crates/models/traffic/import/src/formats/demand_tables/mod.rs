@@ -182,6 +182,7 @@ pub fn read(
             return Err(Place::whole(&file.path).error(problem, "list it once, or name it with --demand"));
         }
         any.when |= says.when;
+        any.occupied.extend(says.occupied);
         any.modes.extend(says.modes.into_iter().chain(file.class.clone().filter(|_| file.has_mode)));
     }
     let is_met = |name: &&String| {
@@ -192,8 +193,15 @@ pub fn read(
             format!("`{name}` in --modes would have no effect, since no table has such a mode or column");
         return Err(Place::whole(&options.path).error(problem, "correct it, or leave it out"));
     }
-    if options.depart_unit.is_some() && !any.when {
-        let problem = "--depart-unit would have no effect, since no table has such a column";
+    if let Some((name, _)) = options.occupancies.iter().find(|(name, _)| !any.occupied.contains(name)) {
+        let problem =
+            format!("`{name}` in --occupancies would have no effect, since no mode that is driven begins so");
+        return Err(Place::whole(&options.path).error(problem, "correct it, or leave it out"));
+    }
+    let of_times =
+        [options.depart_unit.map(|_| "--depart-unit"), options.depart_periods.map(|_| "--depart-periods")];
+    if let Some(option) = of_times.into_iter().flatten().next().filter(|_| !any.when) {
+        let problem = format!("{option} would have no effect, since no table has such a column");
         return Err(Place::whole(&options.path).error(problem, "leave it out"));
     }
     if let Some(first) = files.first() {
@@ -208,7 +216,10 @@ pub fn read(
     }
     omx::note_unused(files, options, notes);
 
-    let classes = trips.settle_classes();
+    let mut classes = trips.settle_classes();
+    for class in &mut classes {
+        class.occupancy = options.occupancy_of(&class.name).map_or(class.occupancy, |&(_, persons)| persons);
+    }
     let is_plain = |class: &Class| {
         *class == Class::named(&class.name) && files[0].modes.meaning(&class.name) == Some(Meaning::Cars)
     };

@@ -9,6 +9,7 @@ use crate::notes::{Kind, Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::{Place, Result};
+use crate::reading::{lists, words_of};
 
 /// The cells that are read at a time, so that a large matrix is never held whole.
 const BLOCK_CELLS: u64 = 1 << 22;
@@ -151,10 +152,28 @@ pub fn note_unused(tables: &[DemandFile], options: &Options, notes: &mut Notes) 
         let mut others = names_in(&file, "data");
         others.retain(|name| !chosen.contains(&name));
         // With no choice, the file has only the matrix that was read.
-        if !chosen.is_empty() && !others.is_empty() {
+        others.retain(|_| !chosen.is_empty());
+        // Whoever takes the morning's cars means to leave out the evening's.
+        let (of_other_periods, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|name| chosen.iter().any(|own| differ_only_in_period(own, name)));
+        if !others.is_empty() {
             notes.unused(format!("matrices of {}: {}", file_name(path), others.join(", ")));
         }
+        if !of_other_periods.is_empty() {
+            let names = of_other_periods.join(", ");
+            notes.remark(format!(
+                "the matrices of {} for other periods are left out: {names}",
+                file_name(path)
+            ));
+        }
     }
+}
+
+fn differ_only_in_period(one: &str, other: &str) -> bool {
+    let is_a_period = |word: &str| lists("periods", word) || lists("periods among others", word);
+    let [one, other] = [one, other].map(words_of);
+    one.len() == other.len()
+        && one.iter().zip(&other).all(|(one, other)| one == other || is_a_period(one) && is_a_period(other))
 }
 
 fn names_in(file: &H5File, group: &str) -> Vec<String> {

@@ -82,6 +82,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     links::open_connectors(&mut links, &settings, roads, notes);
 
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
+    roads.in_miles = units.length.is_imperial();
     let periods = Periods::new(trips.spans(), options);
     let rules = LinkRules::new(&uses, settings.bans_by_type(&uses, &periods)?, settings.tolls_are_cents);
     rules.change_by_period(&mut links, &settings.hours_of_periods(&periods), notes)?;

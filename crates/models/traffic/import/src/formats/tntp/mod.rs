@@ -54,6 +54,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let mut net = Net::read(&net_path, notes)?;
     net.add_nodes(&positions, options.centroids, roads, notes)?;
     let units = units::settle(&mut net, &Place::whole(&net_path), options, roads, notes)?;
+    roads.in_miles = units.0.is_imperial();
     let capacity_per = net.capacity_per(options, &Place::whole(&net_path), notes)?;
     net.add_links(units, capacity_per, options.capacity_scale.unwrap_or(1.0), roads, notes)?;
     let unknown =

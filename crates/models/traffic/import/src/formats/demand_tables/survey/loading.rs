@@ -3,11 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 
 use super::Survey;
+use super::listing::Listed;
 use crate::formats::demand_tables::columns::Says;
 use crate::formats::demand_tables::figures::{Line, NO_LABEL};
 use crate::formats::demand_tables::labels::Subject;
 use crate::formats::demand_tables::volumes::Volume;
 use crate::formats::table::Table;
+use crate::listed_trips::ListedTrip;
 use crate::notes::Notes;
 use crate::od_table::{Group, OdTable};
 use crate::problem::Result;
@@ -79,7 +81,15 @@ impl Survey<'_> {
             let (class, time, persons) = groups[figure.kind as usize];
             let group =
                 Group { class, profile: time.map_or(trips.group().profile, |time| profiles[time as usize]) };
-            trips.add_to(group, figure.ends, figure.volume / persons, &Line(&self.file.path, figure.line))?;
+            let listed = self.listing.as_ref().map(|listing| listing.at(figure.line));
+            // A party that shares no ride with others has one vehicle.
+            let party = listed.as_ref().filter(|_| persons > 1.0).map_or(1.0, |listed| listed.party);
+            let vehicles = figure.volume * party / persons;
+            trips.add_to(group, figure.ends, vehicles, &Line(&self.file.path, figure.line))?;
+            if let Some(Listed { ids, ends, .. }) = listed {
+                let (class, period) = trips.describe(group);
+                notes.reading.listed.add(ListedTrip { ids, ends, class, period, vehicles });
+            }
         }
         Ok(())
     }

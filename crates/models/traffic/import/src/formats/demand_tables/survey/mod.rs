@@ -1,7 +1,9 @@
 //! A table of trips on its way in. Its figures are gathered here, under the file's own names. Then `roles` settles
 //! what those mean, and only then does `loading` make trips of them, by their roles alone.
 
+mod companions;
 mod expansion;
+mod listing;
 mod loading;
 mod roles;
 
@@ -17,7 +19,9 @@ use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::Result;
 use crate::reading::{Entry, Reading, Role, lists, names};
+use companions::Companions;
 use expansion::Expansion;
+use listing::Listing;
 
 pub struct Survey<'a> {
     file: &'a DemandFile,
@@ -31,6 +35,9 @@ pub struct Survey<'a> {
     /// If no column counts trips, each row is one, or as many as this says.
     weight: Column,
     expansion: Expansion,
+    companions: Companions,
+    /// Only a list of trips with ids has one.
+    listing: Option<Listing>,
     counted: Counted,
     pub lists_trips: bool,
     pub figures: Figures,
@@ -42,6 +49,7 @@ impl<'a> Survey<'a> {
         reading: Reading,
         file: &'a DemandFile,
         options: &'a Options,
+        notes: &mut Notes,
     ) -> Result<Self> {
         let mut columns = reading.columns;
         let ends = table.required_columns([names("origin"), names("destination")])?;
@@ -107,6 +115,9 @@ impl<'a> Survey<'a> {
         };
         let is_scaled = file.scale.or(options.demand_scale).is_some_and(|scale| scale != 1.0);
         let expansion = Expansion::new(&columns, sample_rate, weight, !lacks_volumes || is_scaled);
+        let is_multiplied = !lacks_volumes || is_scaled || is_weighted;
+        let companions = Companions::beside(&file.path, table, is_multiplied, notes)?;
+        let listing = trip.filter(|_| lists_trips).map(|trip| Listing::new(table, trip, ends));
         let keys = [
             ("sample_rate", sample_rate),
             ("origin", ends[0]),
@@ -129,6 +140,8 @@ impl<'a> Survey<'a> {
             volumes,
             weight,
             expansion,
+            companions,
+            listing,
             counted,
             lists_trips,
             figures: Figures::default(),
@@ -150,6 +163,10 @@ impl<'a> Survey<'a> {
         let (mut names, mut own) = (vec![0; self.axes.len() + 1], Vec::new());
         // For each tentative column, how many more of its cells are figures than text.
         let mut leads = vec![0_i64; self.columns.len()];
+        if self.companions.exist {
+            // Its other columns only describe the trips.
+            Vec::from_iter(table.unread_columns()).into_iter().for_each(|at| _ = table.take(at));
+        }
         table.each_row(|row| {
             let [origin, destination] = ends.map(|(end, names_nodes)| {
                 let id = row.required_id(end)?;
@@ -182,7 +199,10 @@ impl<'a> Survey<'a> {
                 own.extend((figure > 0.0).then_some((at as u32, figure)));
             }
             if !own.is_empty() {
-                let factor = self.expansion.of(row)?;
+                let factor = self.expansion.of(row)? / self.companions.rate(row)?;
+                if let Some(listing) = &mut self.listing {
+                    listing.add(row, self.companions.party(row)?);
+                }
                 volume *= factor;
                 // In a list of trips, a weight is a survey's.
                 self.expansion
@@ -215,9 +235,15 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
+    pub fn is_activitysims(&self) -> bool {
+        self.companions.exist
+    }
+
     /// Whether each row is taken for one trip, for want of a column that says otherwise.
     pub fn has_single_trips(&self) -> bool {
-        self.volumes.iter().all(|volume| volume.is_tentative) && !self.expansion.is_given()
+        self.volumes.iter().all(|volume| volume.is_tentative)
+            && !self.expansion.is_given()
+            && !self.companions.has_rates()
     }
 
     /// The last axis is that of the columns.

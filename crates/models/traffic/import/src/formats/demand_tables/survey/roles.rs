@@ -50,6 +50,15 @@ impl Survey<'_> {
                     (!self.options.modes.is_empty()).then(|| is_listed(label) || (lists_any && !has_listed))
                 };
                 labels::settle(&mut axis.entries, axis.subject, self.counted, self.file, driven);
+                for entry in axis.entries.iter_mut().filter(|entry| !entry.is_stated) {
+                    if let (Role::Vehicles(vehicles), Some((name, persons))) =
+                        (&mut entry.role, self.options.occupancy_of(&entry.name))
+                    {
+                        (vehicles.persons_per_vehicle, entry.doubt, entry.is_stated) =
+                            (Some(*persons), None, true);
+                        says.occupied.push(name.clone());
+                    }
+                }
                 labels::doubt_years(if self.lists_trips { &mut [] } else { &mut axis.entries });
                 says.modes.extend(axis.entries.iter().map(|entry| entry.name.clone()));
                 says.class = true;

@@ -1,0 +1,77 @@
+//! A project names its links by a street and two ends.
+
+use std::collections::BTreeSet;
+
+use crate::rig::Rig;
+
+/// A divided road runs east through `e0` to `e5`, and west through `w5` to `w0`, 30 m to its north. Its last links have
+/// another name. Cross Street joins the two at 1, and Far Lane at 0 and 5. Low Road is two-way, from `e2` to `s0` and `s1`.
+fn avenue() -> Rig {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    let nodes = (0..6).map(|at| format!("e{at},{0},0\nw{at},{0},30\n", 1000 * at));
+    rig.write(
+        "files/node.csv",
+        &format!("node_id,x_coord,y_coord\ns0,2000,-900\ns1,2000,-1800\n{}", String::from_iter(nodes)),
+    );
+    let carriageways = (0..5).map(|at| {
+        let (next, name) = (at + 1, if at < 4 { "Main Avenue" } else { "Route 9" });
+        format!("east{at},{name},e{at},e{next},true,1000\nwest{at},{name},w{next},w{at},true,1000\n")
+    });
+    let others = "x0,Far Lane,e0,w0,false,30\nx1,Cross Street,e1,w1,false,30\nx5,Far Lane,e5,w5,false,30\n\
+                  low0,Low Road,e2,s0,false,900\nlow1,Low Road,s0,s1,true,900\n";
+    let heading = "link_id,name,from_node_id,to_node_id,directed,length\n";
+    rig.write("files/link.csv", &format!("{heading}{}{others}", String::from_iter(carriageways)));
+    rig.write("files/demand.csv", "origin,destination,trips\ne0,e5,10\n");
+    rig.import("--period 07:00-08:00 --length-unit metres");
+    rig
+}
+
+const ASSIGN: &str =
+    "assign roads/scenario.toml --project project.toml --iterations 1 --sequential --no-report --out";
+
+#[test]
+fn a_corridor_has_the_links_of_both_directions_between_its_ends() {
+    let rig = avenue();
+    for (out, (keys, expected)) in [
+        ("street = 'main avenue'\nends = ['e1', 'e3']", "east1 east2 west1 west2"),
+        ("street = 'Main Avenue'\nends = ['w3', 'Cross Street']", "east1 east2 west1 west2"),
+        ("street = 'Main Avenue'\nends = ['e3', 'e1']\none_way = true", "west1 west2"),
+        ("street = ['Main Avenue', 'Route 9']\nends = ['e3', 'w5']", "east3 east4 west3 west4"),
+        ("street = 'Low Road'\nends = ['Main Avenue', 's0']", "low0 low0"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        rig.write("project.toml", &format!("[[widen]]\n{keys}\n"));
+        rig.ok(&format!("{ASSIGN} {out}"));
+        let before = BTreeSet::from_iter(
+            rig.rows("roads/links.csv").into_iter().map(|row| [row[0].clone(), row[7].clone()]),
+        );
+        let widened = rig.rows(&format!("{out}/final/links.csv")).into_iter();
+        let widened = widened.filter(|row| !before.contains(&[row[0].clone(), row[7].clone()]));
+        let mut ids = Vec::from_iter(widened.map(|row| row[1].clone()));
+        ids.sort();
+        assert_eq!(ids.join(" "), expected, "{keys}");
+    }
+}
+
+#[test]
+fn a_corridor_that_is_in_doubt_is_refused() {
+    let rig = avenue();
+    for (keys, says) in [
+        ("street = 'Main Av'\nends = ['e1', 'e3']", "there are \"Main Avenue\""),
+        ("street = 'Main Avenue'\nends = ['e1']", "expected two ends"),
+        ("street = 'Main Avenue'\nends = ['e1', 'e9']", "no node or street is called \"e9\""),
+        ("street = 'Main Avenue'\nends = ['e1', 'e5']", "the node \"e5\" is not on"),
+        ("street = 'Main Avenue'\nends = ['e1', 'Cross Street']", "both ends are the same place"),
+        ("street = ['Main Avenue', 'Route 9']\nends = ['e1', 'Far Lane']", "in several places"),
+        ("street = 'Low Road'\nends = ['e2', 's1']", "set one_way = true"),
+        ("street = 'Low Road'\nends = ['s1', 'e2']\none_way = true", "no way along"),
+        ("street = 'Low Road'\nlinks = ['low0']", "expected only one of links and street"),
+        ("links = ['low0']\nends = ['e2', 's0']", "expected a `street` beside it"),
+    ] {
+        rig.write("project.toml", &format!("[[widen]]\n{keys}\n"));
+        rig.refuses(&format!("{ASSIGN} out"), says);
+    }
+}
