@@ -5,6 +5,7 @@
 const PIXELS_FOR_A_NAME = 24_000;
 /** A name follows the links that lie within so many pixels of it. */
 const NAME_REACH = 45;
+const NAME_OFFSET = 10;
 
 /** `place` takes a point to the canvas. The greatest streets come first, and no name covers another. */
 function drawStreetNames(context, streets, place, [ink, paper]) {
@@ -13,28 +14,29 @@ function drawStreetNames(context, streets, place, [ink, paper]) {
   context.save();
   Object.assign(context, { font: "500 11px Inter, system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
   Object.assign(context, { fillStyle: ink, strokeStyle: paper, lineWidth: 3, lineJoin: "round" });
-  const isInView = ([x, y]) => x > 8 && y > 8 && x < width - 8 && y < height - 8;
+  const isInView = ([x, y]) => x > 5 && y > 5 && x < width - 5 && y < height - 5;
   const isFree = (point) => isInView(point) && taken.every((other) => apart(point, other) > 17);
   for (const [name, ends] of streets) {
     if (!room) break;
     const links = ends.map((both) => onCanvas(both.map(place))).filter(({ at }) => isInView(at));
     const length = context.measureText(name).width;
     // A street that is drawn shorter than its name waits for a nearer view.
-    if (sum(links, (link) => link.length) < length / 2) continue;
+    if (sum(links, (link) => link.length) < length / 3) continue;
     const middle = [0, 1].map((axis) => sum(links, ({ at }) => at[axis]) / links.length);
     for (const { at } of links.sort((one, other) => apart(one.at, middle) - apart(other.at, middle))) {
       const angle = courseNear(at, links);
       const steps = Math.ceil(length / 10);
       const along = Array.from({ length: steps + 1 }, (_, step) => length * (step / steps - 0.5));
       // It stands beside its street, so that the street's colour shows.
-      const points = along.map((x) => [at[0] + x * Math.cos(angle) + 9 * Math.sin(angle), at[1] + x * Math.sin(angle) - 9 * Math.cos(angle)]);
-      if (!points.every(isFree)) continue;
-      taken.push(...points);
+      const points = (y) => along.map((x) => [at[0] + x * Math.cos(angle) - y * Math.sin(angle), at[1] + x * Math.sin(angle) + y * Math.cos(angle)]);
+      const aside = [-NAME_OFFSET, NAME_OFFSET].find((y) => points(y).every(isFree));
+      if (!aside) continue;
+      taken.push(...points(aside));
       context.save();
       context.translate(...at);
       context.rotate(angle);
-      context.strokeText(name, 0, -9);
-      context.fillText(name, 0, -9);
+      context.strokeText(name, 0, aside);
+      context.fillText(name, 0, aside);
       context.restore();
       room--;
       break;

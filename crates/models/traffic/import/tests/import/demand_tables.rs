@@ -113,3 +113,11 @@ fn the_matrices_that_are_not_read_are_listed() {
     let files = two_zones().with("am.omx", omx(&[], &[("cars", [1.0; 4]), ("trucks", [1.0; 4])]));
     assert!(files.import(&["--matrix", "cars"]).has_note("not used: matrices of am.omx: trucks"));
 }
+
+#[test]
+fn other_periods_of_a_chosen_matrix_cast_no_doubt_on_the_results() {
+    let matrices = ["AUTO_AM", "AUTO_MD", "TRK_AM"].map(|name| (name, [1.0; 4]));
+    let imported = two_zones().with("day.omx", omx(&[], &matrices)).import(&["--matrix", "AUTO_AM"]);
+    assert!(imported.has_note("not used: matrices of day.omx: TRK_AM"));
+    assert!(imported.has_note("note: the matrices of day.omx for other periods are left out: AUTO_MD"));
+}

@@ -94,7 +94,12 @@ mod tests {
     /// Each of 60 cells passes three counted roads of its own. `counted` says how many pass each, for the 100 that are modelled.
     fn freedom_for(counted: impl Fn(u32, u32) -> f64) -> f64 {
         let terms = (0..180).map(|road| ([road / 3, road], 100.0));
-        let target = |road| Target { value: counted(road / 3, road), per_unit: 0.05, may_be_wrong: true, in_total: 0.0 };
+        let target = |road| Target {
+            value: counted(road / 3, road),
+            per_unit: 0.05,
+            may_be_wrong: true,
+            in_total: 0.0,
+        };
         let mut problem = Problem {
             terms: terms.collect(),
             targets: (0..180).map(target).collect(),

@@ -142,7 +142,9 @@ impl Calibration {
             let own_doubts = Vec::from_iter(cells.chance_doubts().into_iter().map(|doubt| scatter * doubt));
             let freedom = problem.free_cells(&roads_of_counts, &own_doubts, &*check_stop)?;
             if freedom > 0.0 {
-                note(format_args!("  Single pairs of zones are set free, since that helps on roads that are left out."));
+                note(format_args!(
+                    "  Single pairs of zones are set free, since that helps on roads that are left out."
+                ));
             }
             let factors = problem.solve(&*check_stop)?;
             let reweighted = |routes: Vec<Box<[u16]>>| {

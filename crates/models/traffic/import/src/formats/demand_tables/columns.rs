@@ -82,8 +82,9 @@ pub fn read(
         .iter()
         .for_each(|guess| notes.guess(format!("in {name}, {guess} (state its role in demand.toml)")));
     let labels = || reading.labels.iter().flat_map(|(_, labels)| labels);
-    if !survey.is_activitysims() && labels()
-        .any(|it| !it.is_stated && it.role.vehicles().is_some_and(|it| it.persons_per_vehicle.is_some()))
+    if !survey.is_activitysims()
+        && labels()
+            .any(|it| !it.is_stated && it.role.vehicles().is_some_and(|it| it.persons_per_vehicle.is_some()))
     {
         notes.guess(format!(
             "the rows of {name} are taken for persons' trips, so those of a shared ride make one car together \
