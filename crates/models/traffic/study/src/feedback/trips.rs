@@ -25,6 +25,9 @@ const HEADINGS: &str = "trip_id,person_id,household_id,depart,arrive,time,distan
 /// Positions among the zones, and a class.
 type Errand = ([u32; 2], ClassId);
 
+/// From a zone, for a class, at a moment.
+type Search = (u32, ClassId, Time);
+
 pub struct List {
     rows: Vec<Row>,
     /// In order.
@@ -171,7 +174,7 @@ impl Feedback {
             outcomes.push(self.mean_of(vehicles));
         }
         unsimulated.par_sort_unstable();
-        let estimate = |alike: &[((u32, ClassId, Time), u32, Time, usize)]| {
+        let estimate = |alike: &[(Search, u32, Time, usize)]| {
             let (from, class, moment) = alike[0].0;
             let row = self.mean_rows(&self.zones[from as usize..][..1], class, &[(moment, 1.0)])?.concat();
             Ok(Vec::from_iter(alike.iter().map(|&(_, to, depart, at)| {
