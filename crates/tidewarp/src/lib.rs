@@ -24,10 +24,10 @@ pub use commands::run::{Launcher, Options as RunOptions};
 pub use options::Unattended;
 pub use own_commands::Commands;
 pub use program::Models;
-pub use tidewarp_chain::{Chain, ChainStatus, ChainedRun, Share, Side};
+pub use tidewarp_chain::{Chain, ChainStatus, ChainedRun, Room, Share, Side};
 pub use tidewarp_model::{
     Array, ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting,
-    Shelf, Table, Time, Total, TotalFormat, Zeroable, hash,
+    Shelf, Table, Time, Total, TotalFormat, Zeroable, hash, note_headway,
 };
 pub use tidewarp_results::{Folder, Needs, Summary};
 pub use tidewarp_run::ModelSet;

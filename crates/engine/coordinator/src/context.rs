@@ -50,7 +50,9 @@ pub enum JobEvent {
     Searched(Search),
     /// The coordinator is about to build the run's model and start it.
     Attempt,
-    /// The run has workers on these machines.
+    /// The run has got going on other machines, and so can no longer harm the coordinator's.
+    Cleared,
+    /// The run has workers on these machines, or is about to.
     Started {
         demand: Demand,
         settings: Settings,
@@ -85,6 +87,8 @@ pub enum JobEvent {
     Done,
     /// The run goes back to the queue, until it can have its machines to itself.
     CrowdedOut,
+    /// The run goes back to the queue, for one of a higher priority.
+    GaveWay,
     Repaired,
     RepairFailed(EpochEnd),
     GaveUp(Refusal),

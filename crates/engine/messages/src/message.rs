@@ -99,6 +99,10 @@ pub struct AgentHeartbeat {
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
     /// so it cannot be lost.
     pub epochs: Vec<(EpochId, Option<Trouble>)>,
+    /// Whether it is a member only of runs that work on one machine each. Its loss then keeps few workers waiting, and a false alarm may cost much work.
+    pub is_apart: bool,
+    /// The runs whose only worker has long been loading here. It can go on with that in the next epoch.
+    pub loading: Vec<RunId>,
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
     pub draining: Option<crate::Draining>,
@@ -127,6 +131,8 @@ pub enum TroubleSource {
     Memory,
     /// The run's own input, which no machine could read.
     Input,
+    /// The run's own state, which is far beyond a worker's budget.
+    State,
     /// Anything else on the machine itself.
     Machine,
 }
@@ -171,7 +177,7 @@ impl AgentHeartbeat {
 
     /// Whether the next is promised sooner than usual, unless polls show that the agent is alive.
     pub fn is_hurried(&self) -> bool {
-        !self.epochs.is_empty()
+        !self.epochs.is_empty() && !self.is_apart
     }
 }
 

@@ -23,6 +23,8 @@ use super::{Api, Failure, Run, Shared};
 /// Outlasts an election.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Each try sends the whole request again, to a coordinator that may have refused it for being busy.
+const LONGEST_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const LARGE_SUBMISSION: usize = 1 << 20;
 const LONGEST_QUOTED_STRING: usize = 64 << 10;
 
@@ -150,7 +152,7 @@ where
         if final_try || response.status() != StatusCode::SERVICE_UNAVAILABLE {
             return Some(response);
         }
-        sleep(RETRY_INTERVAL).await;
+        sleep((began.elapsed() / 4).max(RETRY_INTERVAL).min(LONGEST_RETRY_INTERVAL)).await;
     }
 }
 
@@ -219,7 +221,11 @@ impl Api {
         patch.laid_over(&own).map(|it| (Some(it), as_of)).map_err(Failure::bad_input)
     }
 
-    async fn command(&self, command: Command, request: &BufferedRequest) -> Result<Response, Failure> {
+    pub(super) async fn command(
+        &self,
+        command: Command,
+        request: &BufferedRequest,
+    ) -> Result<Response, Failure> {
         let attempt = || async { self.try_command(&command, request).await.map(Some) };
         Ok(search(request, attempt).await.expect("every attempt gives an answer"))
     }

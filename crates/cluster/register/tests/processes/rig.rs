@@ -192,6 +192,9 @@ pub fn loopback_subnet() -> String {
 
 pub fn signal(pid: u32, which: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), which).unwrap();
+    if which == Signal::STOP {
+        crate::stopped::await_stop(pid);
+    }
 }
 
 fn is_alive(pid: u32) -> bool {

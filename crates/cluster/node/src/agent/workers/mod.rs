@@ -142,12 +142,29 @@ impl Workers {
         let usage = |(pid, (_, worker))| {
             let (usage, WorkerProcess { segment, supply, .. }) =
                 (usage_of(pid)?, &self.groups.get(&epoch)?.process);
-            let lp = segment.running_lp(segment.layout.endpoint_of(worker)).load(Relaxed).checked_sub(1);
+            let slot = segment.layout.endpoint_of(worker);
+            let lp = segment.running_lp(slot).load(Relaxed).checked_sub(1);
             let is_asleep = usage.is_asleep || is_debugged || supply.has_just_served(worker);
-            let is_preparing = supply.is_preparing(worker) && !is_frozen(pid);
+            let has_made_headway = segment.has_made_headway(slot).swap(0, Relaxed) != 0;
+            let is_preparing = (has_made_headway || supply.is_preparing(worker)) && !is_frozen(pid);
             Some((worker, Usage { is_asleep, lp, is_preparing, ..usage }))
         };
         pids.filter_map(usage).collect()
+    }
+
+    /// One that is making something for the machine's shelf goes on meanwhile, since the run that it gives way to may wait for that.
+    pub(crate) fn pause(&self, epoch: EpochId, is_paused: bool) {
+        use rustix::process::{Pid, Signal, kill_process};
+        let Some(group) = self.groups.get(&epoch) else { return };
+        for (&pid, &(_, worker)) in self.agent.worker_pids.lock().iter().filter(|(_, it)| it.0 == epoch) {
+            let signal = if is_paused && !group.process.supply.is_making(worker) {
+                Signal::STOP
+            } else {
+                Signal::CONT
+            };
+            // If it has just ended, that is reported in its own way.
+            Pid::from_raw(pid as i32).map(|pid| kill_process(pid, signal));
+        }
     }
 
     pub(crate) fn stop(&mut self, epoch: EpochId, has_failed: bool) {
