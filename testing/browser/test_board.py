@@ -60,7 +60,7 @@ def test_a_study_has_street_names_ids_and_miles(page, region):
 def test_a_calibrations_worst_counts_have_their_streets_and_a_map(page, region):
     tidewarp("calibrate", region / "study", "--counts", region / "counts.txt", "--rounds", "1", "--sequential", "--out", region / "fitted")
     opened(page, region / "fitted")
-    assert {row[0][0] for row in rows(page, "Worst matches")} == {f"m5, {STREET}", f"m25, {STREET}", "side, Hill Road"}
+    assert {row[0][0] for row in rows(page, "Worst matches")} == {f"m5 from 5 to 6, {STREET}", f"m25 from 25 to 26, {STREET}", "side from 99 to 0, Hill Road"}
     expect(card(page, "Where the model is wrong").locator("canvas")).to_be_visible()
 
 

@@ -147,7 +147,7 @@ def test_a_sample_is_scaled_up_and_streets_are_named(page, tmp_path):
     expect(figure(page, "Scaled up")).to_have_text("× 4")
     expect(page.locator(".warning").first).to_contain_text("25% sample")
     link, hours, *_ = rows(page, "Worst bottlenecks")[0]
-    assert link[-2] == "Ferry Bridge" and number(hours[0]) == pytest.approx(
+    assert link[-2] == "D2-E2, Ferry Bridge" and number(hours[0]) == pytest.approx(
         4 * max(delays(out).values()), abs=0.5
     )
 
