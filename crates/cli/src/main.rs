@@ -6,7 +6,7 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
+    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Jams, Loading, Replanning, Strain,
     Stretch, StretchAccount,
 };
 use tidewarp_import::Imported;
@@ -26,6 +26,8 @@ fn main() -> ExitCode {
         .with::<Contraction<Imported>>()
         .with::<Cordon<City>>()
         .with::<Cordon<Imported>>()
+        .with::<Jams<City>>()
+        .with::<Jams<Imported>>()
         .with::<Strain<City>>()
         .with::<Strain<Imported>>()
         .with::<Replanning<City>>()

@@ -58,6 +58,15 @@ pub struct Iteration {
     /// The loading again with vehicles that wait longer before they are forced on, if that was needed to tell the next.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub patient: Option<FinishedRun>,
+    /// The loading at the true storage, if that locked up and was therefore driven again with more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub locked: Option<FinishedRun>,
+    /// The run that looked for the trips near jams before it, if one did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub jams: Option<FinishedRun>,
+    /// How many those are, if it drove no others. Its times are then estimates, and its gap leaves out what the others could save.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trips_near_jams: Option<u64>,
     /// Whether it had as many forced releases as gridlock does, but its hours do not depend on them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_forced_harmlessly: bool,
@@ -82,7 +91,16 @@ pub struct Iteration {
 impl Iteration {
     /// Whether it could be an equilibrium. In gridlock the gap can be small and the hours level, since no route is any better.
     pub(crate) fn is_sound(&self) -> bool {
-        !self.has_extra_storage() && !self.is_locked_up() && !self.breaks_bans()
+        self.is_of_the_real_network() && !self.is_locked_up() && !self.breaks_bans()
+    }
+
+    /// Whether it drove all trips with the true storage, as a study's last must.
+    pub fn is_of_the_real_network(&self) -> bool {
+        self.drove_all() && !self.has_extra_storage()
+    }
+
+    pub fn drove_all(&self) -> bool {
+        self.trips_near_jams.is_none()
     }
 
     /// Whether drivers had a choice at any.

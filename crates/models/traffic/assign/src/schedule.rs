@@ -28,11 +28,12 @@ const LEAST_TELLING_TRIPS: u64 = 100_000;
 const STORAGE_PERCENTS: [u32; 8] = [800, 300, 170, 130, 112, 105, 102, TRUE_STORAGE];
 /// The greatest step at each of the first of those, and ever after.
 const EASED_STEPS: [u32; 3] = [GREATEST_STEP, 10 * WHOLE_STEP, 6 * WHOLE_STEP];
+pub const MOST_STORAGE: u32 = STORAGE_PERCENTS[0];
 pub const TRUE_STORAGE: u32 = 100;
 /// Many first loadings lock up, and replanning alone cures most of them.
 const LOCKED_ITERATIONS: usize = 4;
 /// So many forced releases show that a district is locked up, however little of a large network that is.
-const LOCKED_DISTRICT: u64 = 10_000;
+pub const LOCKED_DISTRICT: u64 = 10_000;
 /// Storage is taken away once the gap is under this, or has had so many iterations to get there.
 const SETTLED_GAP: f64 = 0.05;
 const MOST_ITERATIONS_AT_A_LEVEL: usize = 8;
@@ -42,12 +43,31 @@ const MOST_ITERATIONS_AT_A_LEVEL: usize = 8;
 pub struct Damping {
     pub step: u32,
     pub(crate) storage_percent: u32,
+    /// Whether a loading that locks a district up is driven again at once, with the most storage. To replan it would cost more than
+    /// three other replannings, and teach little.
+    pub(crate) eases_if_locked: bool,
+    /// Whether only the trips near jams are to be driven.
+    pub(crate) keeps_to_jams: bool,
+}
+
+pub fn knob(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+}
+
+fn ladder() -> Vec<u32> {
+    std::env::var("LADDER").map_or(STORAGE_PERCENTS.into(), |it| it.split(',').map(|it| it.parse().unwrap()).collect())
 }
 
 impl Damping {
     /// That which an iteration had.
-    pub fn of(&Iteration { step, storage_percent, .. }: &Iteration) -> Self {
-        Self { step, storage_percent }
+    pub fn of(iteration: &Iteration) -> Self {
+        let was_eased = iteration.locked.is_some();
+        Self {
+            step: iteration.step,
+            storage_percent: if was_eased { TRUE_STORAGE } else { iteration.storage_percent },
+            eases_if_locked: was_eased,
+            keeps_to_jams: iteration.jams.is_some() || !iteration.drove_all(),
+        }
     }
 }
 
@@ -56,7 +76,7 @@ pub fn step(rule: Rule, earlier: &[Iteration], storage_percent: u32) -> u32 {
     let step = match (rule, earlier) {
         (Rule::Msa, _) => return WHOLE_STEP / (earlier.len() as u32 + 2),
         (Rule::Saving, [.., before, last]) if last.gap < before.gap / 2.0 => last.step * 2,
-        (Rule::Saving, [.., before, last]) if last.storage_percent < before.storage_percent => last.step,
+        (Rule::Saving, [.., before, last]) if last.storage_percent < before.storage_percent || last.drove_all() != before.drove_all() => last.step,
         (Rule::Saving, [.., first, _, last]) if is_level(first, last) => last.step / 2,
         (Rule::Saving, [.., before, last]) if last.gap < before.gap => last.step * 21 / 20,
         (Rule::Saving, [.., before, last]) if last.gap > before.gap * OVERSHOOT => last.step / 2,
@@ -99,27 +119,31 @@ pub fn exploring(earlier: &[Iteration], began_on_fastest: bool) -> u32 {
 
 /// In gridlock every route is slow, so travel times no longer show a way out. Longer links let the queues stand
 /// without blocking each other, and they shrink back while the routes adapt. This is tried once.
-pub fn storage_percent(earlier: &[Iteration], is_large_study: bool) -> u32 {
-    let Some(last) = earlier.last() else { return TRUE_STORAGE };
+pub fn storage_percent(earlier: &[Iteration]) -> u32 {
+    let Some(last) = earlier.last() else { return knob("FIRST", 100) as u32 };
     let at_this_level =
         earlier.iter().rev().take_while(|iteration| iteration.storage_percent == last.storage_percent);
     if last.storage_percent == TRUE_STORAGE {
         let was_tried = at_this_level.clone().count() < earlier.len();
         let is_stuck =
             at_this_level.take_while(|iteration| iteration.is_locked_up()).count() >= LOCKED_ITERATIONS;
-        // Earlier releases had neither choice nor this rule.
-        let has_locked_district =
-            is_large_study && last.had_choice() && last.forced_releases >= LOCKED_DISTRICT;
-        return if (is_stuck || has_locked_district) && !was_tried {
-            STORAGE_PERCENTS[0]
-        } else {
-            TRUE_STORAGE
-        };
+        return if is_stuck && !was_tried { MOST_STORAGE } else { TRUE_STORAGE };
     }
     let has_settled = last.gap < SETTLED_GAP && !last.is_locked_up();
     let goes_down = has_settled || at_this_level.count() >= MOST_ITERATIONS_AT_A_LEVEL;
-    let lower = STORAGE_PERCENTS.into_iter().find(|&percent| percent < last.storage_percent);
+    let lower = ladder().into_iter().find(|&percent| percent < last.storage_percent);
     lower.filter(|_| goes_down).unwrap_or(last.storage_percent)
+}
+
+/// Whether a large study's next iteration, which has this storage, needs only the trips near its jams.
+pub fn keeps_to_jams(earlier: &[Iteration], storage_percent: u32) -> bool {
+    let Some(last) = earlier.last() else { return false };
+    if last.drove_all() {
+        let has_looked = earlier.iter().any(|it| it.jams.is_some());
+        return !has_looked && storage_percent < MOST_STORAGE.min(last.storage_percent) && storage_percent > TRUE_STORAGE && u64::from(storage_percent) <= knob("FROM", 300);
+    }
+    let at_true = earlier.iter().rev().take_while(|it| !it.has_extra_storage()).count();
+    at_true < knob("AT_TRUE", 1) as usize
 }
 
 #[cfg(test)]

@@ -55,6 +55,11 @@ impl Entrances {
         &self.all[self.starts[at as usize] as usize..self.starts[at as usize + 1] as usize]
     }
 
+    /// The intersections from which an arc enters one, each with that arc's time.
+    pub fn feeders(&self, at: LpId) -> impl Iterator<Item = (LpId, u32)> {
+        self.of(at).iter().map(|way| (way.from, way.empty_ms))
+    }
+
     /// Whether a route may go through an intersection.
     #[inline(always)]
     pub(crate) fn is_passable(&self, at: LpId) -> bool {

@@ -128,7 +128,8 @@ impl SideRunner<'_, '_, '_, '_> {
     }
 }
 
-fn spent<'i>(iteration: &'i Iteration, next: &'i Iteration) -> impl Iterator<Item = &'i FinishedRun> {
+/// What an iteration no longer needs once the next one is done.
+pub fn spent<'i>(iteration: &'i Iteration, next: &'i Iteration) -> impl Iterator<Item = &'i FinishedRun> {
     let runs = [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
     runs.into_iter().chain(&next.patient).filter(|&run| *run != next.plans)
 }

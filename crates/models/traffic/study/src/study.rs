@@ -10,7 +10,7 @@ use crate::changed_links::listing;
 use crate::lender::Lender;
 use crate::names::roads_of;
 use crate::project::Project;
-use crate::runner::{ChainRunner, check_own};
+use crate::runner::{ChainRunner, check_own, spent};
 use crate::study_words::{closing_report, warnings};
 use crate::time_left::{ENDING, Pace, iterations_left};
 use crate::{outputs, page};
@@ -216,6 +216,7 @@ impl Study {
             let damping = equilibrium.damping(if was_last { 0 } else { left });
             let damping = steps_taken.get(history.len()).copied().unwrap_or(damping);
             let is_own = !runner.chain.has_finished(&equilibrium.next_names()[0]);
+            let was_aside = equilibrium.set_aside();
             let iteration = equilibrium.iterate(runner, damping)?.clone();
             pace.end_iteration(is_own);
             let is_anothers = |it: &Iteration| runner.chain.is_another_builds(&it.next_plans().id);
@@ -224,7 +225,9 @@ impl Study {
                     "An earlier build began this study. It goes on from its last routes, by the present method."
                 ));
             }
-            history.last().map(|previous| runner.discard_iteration(previous, &iteration)).transpose()?;
+            let (aside, done) = (equilibrium.set_aside(), history.last().into_iter().flat_map(|it| spent(it, &iteration)));
+            let done = done.chain(&was_aside).chain(&iteration.locked).chain(&iteration.jams);
+            runner.discard(done.filter(|run| !aside.contains(run)))?;
             let line = describe(&iteration, expansion);
             history.push(iteration);
             let is_last = self.ends_with(history, &runner.chain)?;
@@ -281,7 +284,7 @@ impl Study {
     fn ends_with(&self, history: &[Iteration], chain: &Chain) -> Result<bool> {
         let Some(iteration) = history.last() else { return Ok(false) };
         Ok(match chain.name_after(&iteration.next_plans().id)? {
-            Some(next) => !next.ends_with("loading"),
+            Some(next) => !next.starts_with(&format!("{:03}-", history.len() + 1)),
             None => self.ending(history).is_some() || chain.has_begun_into(FINAL, &iteration.plans.id),
         })
     }
@@ -392,6 +395,7 @@ pub fn describe(iteration: &Iteration, expansion: f64) -> String {
     let storage_percent = iteration.storage_percent;
     let remarks = [
         (unfinished > 0).then(|| format!("  {unfinished} unfinished")),
+        iteration.trips_near_jams.map(|trips| format!("  driving only the {} trips near jams", expanded(trips, expansion))),
         (turns > 0).then(|| format!("  {turns} turned off at forks")),
         iteration.is_locked_up().then(|| "  locked up".into()),
         iteration

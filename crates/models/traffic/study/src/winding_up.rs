@@ -28,8 +28,8 @@ impl Study {
         let Some(fitting @ ..=1) = chain.time_left().and_then(|left| pace.iterations_within(left)) else {
             return Ok(limit);
         };
-        // The last iteration has the true storage.
-        let needed = usize::from(history.last().is_none_or(Iteration::has_extra_storage));
+        // The last iteration has the true storage, and all trips.
+        let needed = usize::from(history.last().is_none_or(|last| !last.is_of_the_real_network()));
         let lower = history.len() + fitting.max(needed);
         if lower < limit {
             let asked_iterations = self.asked_iterations.or(Some(self.most_iterations));

@@ -114,6 +114,7 @@ impl Equilibrium {
         inputs: &[&FinishedRun],
     ) -> Result<FinishedRun> {
         let of_region = self.region.iter().flat_map(|region| [&region.cordon, &region.background]);
+        let of_region = of_region.chain(self.aside.iter().flat_map(|aside| aside.region()));
         let all = inputs.iter().copied().chain(of_region.filter(|run| !inputs.contains(run)));
         runner.run(name, scenario, &Vec::from_iter(all))
     }
