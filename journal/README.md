@@ -150,6 +150,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [hierarchy](hierarchy.md) | What replaces the fans' sweeps, and where should a large study start? |
 | [trees](trees.md) | How do the trips between zones find their routes, with tolls or without? |
 | [sparing-choice](sparing-choice.md) | Why did the city lock up, and what keeps it moving? |
+| [round-the-jams](round-the-jams.md) | Must a large study drive all its trips at every level of storage? |
 | [cheap-loadings](cheap-loadings.md) | Why did a study's loading cost 3.6 plain runs, and start so late? |
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
 | [lost-inputs](lost-inputs.md) | What does a study do when an input is lost? |

@@ -6,8 +6,8 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Jams, Loading, Replanning, Strain,
-    Stretch, StretchAccount,
+    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Jams, Loading, Replanning,
+    Strain, Stretch, StretchAccount,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;

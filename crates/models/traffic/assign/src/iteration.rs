@@ -173,6 +173,12 @@ impl Iteration {
         self.admission.as_ref().unwrap_or(&self.replanning)
     }
 
+    /// What it no longer needs once the next is done.
+    pub fn spent_after<'i>(&'i self, next: &'i Self) -> impl Iterator<Item = &'i FinishedRun> {
+        let runs = [self.first_plans(), &self.plans, &self.loading, self.next_plans()];
+        runs.into_iter().chain(&next.patient).filter(|&run| *run != next.plans)
+    }
+
     pub fn is_cut_short(&self) -> bool {
         self.unfinished as f64 > MOST_UNFINISHED * self.trips as f64
     }

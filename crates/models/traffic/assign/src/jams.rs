@@ -18,6 +18,12 @@ use crate::roads::{BaseNetwork, Roads};
 use crate::router::{Graph, Router, Walks};
 
 const REGION: usize = 2;
+/// A link is jammed if it was ever delayed for so long.
+const JAM_MS: u32 = 60_000;
+/// Near it is all that lies within this drive on empty roads, where its drivers look for ways round.
+const REACH_MS: u32 = 30_000;
+/// With the true storage its queue stands further back too, by about this part of its delay.
+const QUEUE_PART: u32 = 4;
 /// A worker can attend to its agent only between events.
 const TRIPS_IN_AN_EVENT: usize = 4096;
 /// The trips that it takes out and their links, the links of the others, and what those take by the loading's times.
@@ -28,7 +34,6 @@ pub struct Jams<N> {
     roads: Roads<N>,
     plans: EarlierRun,
     loading: EarlierRun,
-    knobs: [u32; 3],
     /// With whether each intersection is near a jam.
     drawn: OnceLock<(Router, Array<u8>)>,
 }
@@ -58,7 +63,6 @@ impl<N: BaseNetwork> Model for Jams<N> {
                 roads: Roads::read(root, &Settings::read(root)?)?,
                 plans: keys.get("plans").earlier_run()?,
                 loading: keys.get("loading").earlier_run()?,
-                knobs: [keys.get("a").integer(0..=u32::MAX)?, keys.get("b").integer(0..=u32::MAX)?, keys.get("c").integer(0..=u32::MAX)?],
                 drawn: OnceLock::new(),
             })
         })
@@ -118,22 +122,22 @@ impl<N: BaseNetwork> Jams<N> {
     fn drawn(&self) -> &(Router, Array<u8>) {
         self.drawn.get_or_init(|| {
             let router = Router::read(&self.loading, Graph::new(&self.roads));
-            let is_near = router.graph.shelf.get(&format!("near jams {:?}", self.knobs), &[&self.loading], || near_jams(&router, self.knobs).into());
+            let is_near = router.graph.shelf.get("near jams", &[&self.loading], || near_jams(&router).into());
             (router, is_near)
         })
     }
 }
 
 /// Spreads from each jammed link, both with and against the links, and the further the longer its delay.
-fn near_jams(Router { graph, times }: &Router, [least_ms, reach_ms, percent]: [u32; 3]) -> Vec<u8> {
+fn near_jams(Router { graph, times }: &Router) -> Vec<u8> {
     let entrances: Entrances = graph.shelf.get("entrances", &[], || Entrances::new(graph));
     let mut open = BinaryHeap::new();
     for from in 0..graph.intersections() {
         for arc in graph.leaving(from).filter(|&arc| times.is_ever_delayed(arc)) {
             let longest_ms = times.marks(arc).map(|(_, ms)| ms).max().unwrap_or(0);
             let delay_ms = longest_ms.saturating_sub(graph.arc(arc).empty_ms);
-            if delay_ms >= least_ms {
-                open.extend([from, graph.arc(arc).to].map(|at| (reach_ms + delay_ms / 100 * percent, at)));
+            if delay_ms >= JAM_MS {
+                open.extend([from, graph.arc(arc).to].map(|at| (REACH_MS + delay_ms / QUEUE_PART, at)));
             }
         }
     }

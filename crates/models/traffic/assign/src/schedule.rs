@@ -37,25 +37,19 @@ pub const LOCKED_DISTRICT: u64 = 10_000;
 /// Storage is taken away once the gap is under this, or has had so many iterations to get there.
 const SETTLED_GAP: f64 = 0.05;
 const MOST_ITERATIONS_AT_A_LEVEL: usize = 8;
+/// The gap rises in the first loading at the true storage, and the trips near jams can bring it down again for a third of the cost.
+const LEAST_ROUND_JAMS: usize = 2;
 
 /// What keeps an iteration from making things worse.
 #[derive(Clone, Copy)]
 pub struct Damping {
     pub step: u32,
-    pub(crate) storage_percent: u32,
+    pub storage_percent: u32,
     /// Whether a loading that locks a district up is driven again at once, with the most storage. To replan it would cost more than
     /// three other replannings, and teach little.
-    pub(crate) eases_if_locked: bool,
+    pub eases_if_locked: bool,
     /// Whether only the trips near jams are to be driven.
-    pub(crate) keeps_to_jams: bool,
-}
-
-pub fn knob(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-
-fn ladder() -> Vec<u32> {
-    std::env::var("LADDER").map_or(STORAGE_PERCENTS.into(), |it| it.split(',').map(|it| it.parse().unwrap()).collect())
+    pub keeps_to_jams: bool,
 }
 
 impl Damping {
@@ -76,7 +70,7 @@ pub fn step(rule: Rule, earlier: &[Iteration], storage_percent: u32) -> u32 {
     let step = match (rule, earlier) {
         (Rule::Msa, _) => return WHOLE_STEP / (earlier.len() as u32 + 2),
         (Rule::Saving, [.., before, last]) if last.gap < before.gap / 2.0 => last.step * 2,
-        (Rule::Saving, [.., before, last]) if last.storage_percent < before.storage_percent || last.drove_all() != before.drove_all() => last.step,
+        (Rule::Saving, [.., before, last]) if !is_comparable(before, last) => last.step,
         (Rule::Saving, [.., first, _, last]) if is_level(first, last) => last.step / 2,
         (Rule::Saving, [.., before, last]) if last.gap < before.gap => last.step * 21 / 20,
         (Rule::Saving, [.., before, last]) if last.gap > before.gap * OVERSHOOT => last.step / 2,
@@ -89,10 +83,14 @@ pub fn step(rule: Rule, earlier: &[Iteration], storage_percent: u32) -> u32 {
     step.clamp(LEAST_STEP, EASED_STEPS[levels_down.min(EASED_STEPS.len() - 1)])
 }
 
+fn is_comparable(before: &Iteration, last: &Iteration) -> bool {
+    last.storage_percent >= before.storage_percent && last.drove_all() == before.drove_all()
+}
+
 fn is_level(first: &Iteration, last: &Iteration) -> bool {
     last.trips >= LEAST_TELLING_TRIPS
         && last.step >= first.step.max(FIRST_STEP)
-        && !first.has_extra_storage()
+        && first.is_of_the_real_network()
         && LEVEL_GAPS.contains(&last.gap)
         && last.gap > LEVEL_SHARE * first.gap
 }
@@ -120,7 +118,7 @@ pub fn exploring(earlier: &[Iteration], began_on_fastest: bool) -> u32 {
 /// In gridlock every route is slow, so travel times no longer show a way out. Longer links let the queues stand
 /// without blocking each other, and they shrink back while the routes adapt. This is tried once.
 pub fn storage_percent(earlier: &[Iteration]) -> u32 {
-    let Some(last) = earlier.last() else { return knob("FIRST", 100) as u32 };
+    let Some(last) = earlier.last() else { return TRUE_STORAGE };
     let at_this_level =
         earlier.iter().rev().take_while(|iteration| iteration.storage_percent == last.storage_percent);
     if last.storage_percent == TRUE_STORAGE {
@@ -129,21 +127,29 @@ pub fn storage_percent(earlier: &[Iteration]) -> u32 {
             at_this_level.take_while(|iteration| iteration.is_locked_up()).count() >= LOCKED_ITERATIONS;
         return if is_stuck && !was_tried { MOST_STORAGE } else { TRUE_STORAGE };
     }
-    let has_settled = last.gap < SETTLED_GAP && !last.is_locked_up();
-    let goes_down = has_settled || at_this_level.count() >= MOST_ITERATIONS_AT_A_LEVEL;
-    let lower = ladder().into_iter().find(|&percent| percent < last.storage_percent);
+    let goes_down = has_settled(last) || at_this_level.count() >= MOST_ITERATIONS_AT_A_LEVEL;
+    let lower = STORAGE_PERCENTS.into_iter().find(|&percent| percent < last.storage_percent);
     lower.filter(|_| goes_down).unwrap_or(last.storage_percent)
 }
 
-/// Whether a large study's next iteration, which has this storage, needs only the trips near its jams.
+/// Whether a large study's next iteration, which has this storage, needs only the trips near its jams. They are looked for as it first
+/// gives storage up, and all trips come back once those few have settled at the true storage.
 pub fn keeps_to_jams(earlier: &[Iteration], storage_percent: u32) -> bool {
     let Some(last) = earlier.last() else { return false };
     if last.drove_all() {
-        let has_looked = earlier.iter().any(|it| it.jams.is_some());
-        return !has_looked && storage_percent < MOST_STORAGE.min(last.storage_percent) && storage_percent > TRUE_STORAGE && u64::from(storage_percent) <= knob("FROM", 300);
+        return last.storage_percent == MOST_STORAGE && storage_percent == STORAGE_PERCENTS[1];
     }
-    let at_true = earlier.iter().rev().take_while(|it| !it.has_extra_storage()).count();
-    at_true < knob("AT_TRUE", 1) as usize
+    let at_true_storage = earlier.iter().rev().take_while(|it| !it.has_extra_storage()).count();
+    at_true_storage < if has_settled(last) { LEAST_ROUND_JAMS } else { MOST_ITERATIONS_AT_A_LEVEL }
+}
+
+/// How many levels of storage lie below an iteration's.
+pub fn levels_left(iteration: &Iteration) -> usize {
+    STORAGE_PERCENTS.iter().filter(|&&percent| percent < iteration.storage_percent).count()
+}
+
+fn has_settled(iteration: &Iteration) -> bool {
+    iteration.gap < SETTLED_GAP && !iteration.is_locked_up()
 }
 
 #[cfg(test)]
@@ -152,35 +158,47 @@ mod tests {
 
     use super::*;
 
-    /// The whole steps and the storage of a study whose iterations have these gaps and forced releases.
-    fn follow(trips: u64, outcomes: &[(f64, u64)]) -> (Vec<u32>, Vec<u32>) {
+    /// The iterations of a study that have these gaps and forced releases, and of which the first has this storage.
+    fn follow(trips: u64, first_storage: u32, outcomes: &[(f64, u64)]) -> Vec<Iteration> {
         let (mut earlier, run) =
             (Vec::<Iteration>::new(), json!({"id": "", "digest": "", "totals": {"turns": 0}}));
         for (gap, forced) in outcomes {
-            let storage = storage_percent(&earlier, trips > 2_000_000);
+            let storage = if earlier.is_empty() { first_storage } else { storage_percent(&earlier) };
             let iteration = json!({
                 "plans": run, "loading": run, "replanning": run, "trips": trips, "unfinished": 0, "traversals": 50 * trips,
                 "forced_releases": forced, "travel_ms": 1, "expected_ms": 1, "gap": gap / 100.0, "storage_percent": storage,
                 "step": step(Rule::Saving, &earlier, storage), "switched": 0,
+                "trips_near_jams": keeps_to_jams(&earlier, storage).then_some(trips / 5),
             });
             earlier.push(serde_json::from_value(iteration).unwrap());
         }
-        earlier.iter().map(|it| (it.step / WHOLE_STEP, it.storage_percent)).unzip()
+        earlier
+    }
+
+    fn steps(iterations: &[Iteration]) -> Vec<u32> {
+        iterations.iter().map(|it| it.step / WHOLE_STEP).collect()
     }
 
     #[test]
-    fn one_locked_district_eases_a_large_study_once_and_its_step_stays_small() {
-        let gaps = [22.0, 9.0, 2.0, 1.0, 1.2, 1.4, 1.6, 1.8, 2.0, 6.0, 2.0, 1.0];
-        let (steps, storage) = follow(40_000_000, &gaps.map(|gap| (gap, 33_000)));
-        assert_eq!(storage, [100, 800, 800, 300, 170, 130, 112, 105, 102, 100, 100, 100]);
-        assert_eq!(steps, [5, 5, 10, 10, 6, 6, 6, 6, 6, 6, 6, 6]);
-        assert_eq!(follow(40_000_000, &gaps.map(|gap| (gap, 3000))).1, [100; 12]);
+    fn a_large_study_is_eased_once_with_few_trips_and_its_step_stays_small() {
+        let gaps = [9.0, 2.0, 1.0, 1.2, 1.4, 1.6, 1.8, 2.0, 6.0, 2.0, 3.0, 1.0];
+        let all = follow(40_000_000, MOST_STORAGE, &gaps.map(|gap| (gap, 33_000)));
+        let storage = Vec::from_iter(all.iter().map(|it| it.storage_percent));
+        assert_eq!(storage, [800, 800, 300, 170, 130, 112, 105, 102, 100, 100, 100, 100]);
+        assert_eq!(Vec::from_iter((0..all.len()).filter(|&at| all[at].drove_all())), [0, 1, 10, 11]);
+        assert_eq!(steps(&all), [5, 5, 10, 6, 6, 6, 6, 6, 6, 6, 6, 6]);
+    }
+
+    #[test]
+    fn jams_that_never_settle_do_not_keep_the_other_trips_out_for_good() {
+        let all = follow(40_000_000, MOST_STORAGE, &[(9.0, 0); 70]);
+        assert!(!all[63].drove_all() && all[64..].iter().all(Iteration::is_of_the_real_network));
     }
 
     #[test]
     fn a_level_gap_halves_the_step_unless_trips_are_few() {
         let outcomes = [37.0, 15.0, 4.0, 1.4, 1.3, 1.25, 1.2, 1.15, 1.1, 1.05].map(|gap| (gap, 0));
-        assert_eq!(follow(180_000, &outcomes).0, [5, 5, 10, 20, 20, 20, 10, 10, 11, 5]);
-        assert_eq!(follow(2000, &outcomes).0[3..], [20; 7]);
+        assert_eq!(steps(&follow(180_000, TRUE_STORAGE, &outcomes)), [5, 5, 10, 20, 20, 20, 10, 10, 11, 5]);
+        assert_eq!(steps(&follow(2000, TRUE_STORAGE, &outcomes))[3..], [20; 7]);
     }
 }

@@ -32,6 +32,7 @@ pub enum Ending {
 
 /// The gap and the vehicle-hours of each iteration so far.
 pub struct Trend {
+    /// Without those of the iterations that drove only some trips.
     gaps: Vec<f64>,
     hours: Vec<f64>,
     /// Whether the last could be an equilibrium at all.
@@ -49,10 +50,11 @@ impl Trend {
     pub fn mean(searches: &[&[Iteration]]) -> Self {
         let means = |figure: fn(&Iteration) -> f64| {
             let at = |number: usize| mean(searches.iter().map(|search| figure(&search[number])));
-            (0..searches.first().map_or(0, |search| search.len())).map(at).collect()
+            Vec::from_iter((0..searches.first().map_or(0, |search| search.len())).map(at))
         };
+        let gaps = means(|iteration| iteration.gap).into_iter().zip(searches.iter().copied().flatten());
         Self {
-            gaps: means(|iteration| iteration.gap),
+            gaps: gaps.filter(|(_, iteration)| iteration.drove_all()).map(|(gap, _)| gap).collect(),
             hours: means(Iteration::vehicle_hours),
             ends_soundly: searches.iter().all(|search| search.last().is_some_and(Iteration::is_sound)),
             has_avoidable_queues: searches

@@ -66,11 +66,6 @@ impl<'a> ChainRunner<'a> {
         runs.into_iter().filter(|_| !self.keeps_iterations).try_for_each(|run| self.chain.discard(&run.id))
     }
 
-    /// Lets go of what an iteration no longer needs once the next one is done.
-    pub fn discard_iteration(&mut self, iteration: &Iteration, next: &Iteration) -> Result<()> {
-        self.discard(spent(iteration, next))
-    }
-
     /// As [`Chain::side_by_side`]. The digest takes their runs in the items' order.
     pub fn side_by_side<T: Send, R: Send>(
         &mut self,
@@ -124,14 +119,8 @@ impl SideRunner<'_, '_, '_, '_> {
     }
 
     pub fn discard_iteration(&mut self, iteration: &Iteration, next: &Iteration) -> Result<()> {
-        self.discard(spent(iteration, next))
+        self.discard(iteration.spent_after(next))
     }
-}
-
-/// What an iteration no longer needs once the next one is done.
-pub fn spent<'i>(iteration: &'i Iteration, next: &'i Iteration) -> impl Iterator<Item = &'i FinishedRun> {
-    let runs = [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
-    runs.into_iter().chain(&next.patient).filter(|&run| *run != next.plans)
 }
 
 /// What a plain loading of an iteration's routes must give. Its rows are others if the iteration's own had choice.

@@ -10,7 +10,7 @@ use crate::changed_links::listing;
 use crate::lender::Lender;
 use crate::names::roads_of;
 use crate::project::Project;
-use crate::runner::{ChainRunner, check_own, spent};
+use crate::runner::{ChainRunner, check_own};
 use crate::study_words::{closing_report, warnings};
 use crate::time_left::{ENDING, Pace, iterations_left};
 use crate::{outputs, page};
@@ -216,18 +216,15 @@ impl Study {
             let damping = equilibrium.damping(if was_last { 0 } else { left });
             let damping = steps_taken.get(history.len()).copied().unwrap_or(damping);
             let is_own = !runner.chain.has_finished(&equilibrium.next_names()[0]);
-            let was_aside = equilibrium.set_aside();
             let iteration = equilibrium.iterate(runner, damping)?.clone();
-            pace.end_iteration(is_own);
+            pace.end_iteration(is_own && iteration.drove_all());
             let is_anothers = |it: &Iteration| runner.chain.is_another_builds(&it.next_plans().id);
             if !is_anothers(&iteration) && history.last().is_some_and(is_anothers) {
                 note(format_args!(
                     "An earlier build began this study. It goes on from its last routes, by the present method."
                 ));
             }
-            let (aside, done) = (equilibrium.set_aside(), history.last().into_iter().flat_map(|it| spent(it, &iteration)));
-            let done = done.chain(&was_aside).chain(&iteration.locked).chain(&iteration.jams);
-            runner.discard(done.filter(|run| !aside.contains(run)))?;
+            runner.discard(equilibrium.spent())?;
             let line = describe(&iteration, expansion);
             history.push(iteration);
             let is_last = self.ends_with(history, &runner.chain)?;
@@ -268,7 +265,7 @@ impl Study {
             true => ("last loading".into(), 0.0),
             false => (
                 format!("iteration {}", history.len() + 1),
-                iterations_left(&trend, self.goal, self.most_iterations),
+                iterations_left(history, self.goal, self.most_iterations),
             ),
         };
         let figures = [("gap", trend.gaps().last().copied()), ("margin of the hours", trend.margin_share())];
@@ -395,7 +392,9 @@ pub fn describe(iteration: &Iteration, expansion: f64) -> String {
     let storage_percent = iteration.storage_percent;
     let remarks = [
         (unfinished > 0).then(|| format!("  {unfinished} unfinished")),
-        iteration.trips_near_jams.map(|trips| format!("  driving only the {} trips near jams", expanded(trips, expansion))),
+        iteration
+            .trips_near_jams
+            .map(|trips| format!("  driving only the {} trips near jams", expanded(trips, expansion))),
         (turns > 0).then(|| format!("  {turns} turned off at forks")),
         iteration.is_locked_up().then(|| "  locked up".into()),
         iteration

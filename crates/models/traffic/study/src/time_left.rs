@@ -4,12 +4,14 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use tidewarp::Outlook;
-use tidewarp_assign::{LEVEL_SHARE, Trend};
+use tidewarp_assign::{Iteration, LEVEL_SHARE, Trend, levels_left};
 
 /// The trend is taken over so many iterations, since a gap swings as it falls.
 const RECENT: usize = 4;
 /// A gap falls about as a power of the iteration's number. It is taken to be this one, and less so the longer the study is.
 const USUAL_POWER: f64 = 2.0;
+/// An iteration of only the trips near jams, in those of all.
+const ROUND_JAMS: f64 = 0.5;
 /// The last loading and the outputs, in iterations.
 pub const ENDING: f64 = 0.5;
 /// What is allowed for them before a deadline; and for syncing their files, a share of the time so far, up to a limit.
@@ -29,7 +31,7 @@ impl Pace {
         Self { first_began: Instant::now(), began: Instant::now(), usual: None, timed: 0 }
     }
 
-    /// One that an earlier command had begun says nothing of the pace.
+    /// One that an earlier command had begun says nothing of the pace, and nor does one of only some trips.
     pub fn end_iteration(&mut self, is_own: bool) {
         let took = std::mem::replace(&mut self.began, Instant::now()).elapsed();
         if is_own {
@@ -76,7 +78,13 @@ impl Countdown {
 }
 
 /// For a study that goes on. The margin of its hours is taken to fall as a gap usually does.
-pub fn iterations_left(trend: &Trend, goal: f64, most: usize) -> f64 {
+pub fn iterations_left(history: &[Iteration], goal: f64, most: usize) -> f64 {
+    if let Some(last) = history.last().filter(|last| goal > 0.0 && !last.is_of_the_real_network()) {
+        // The gaps on the way out of gridlock tell nothing of its end.
+        let levels = levels_left(last).min(most - history.len() - 1) as f64;
+        return levels * if last.drove_all() { 1.0 } else { ROUND_JAMS } + 1.0;
+    }
+    let (trend, most) = (Trend::of(history), most - history.iter().filter(|it| !it.drove_all()).count());
     let done = trend.gaps().len() as f64;
     let for_hours =
         trend.margin_share().map_or(0.0, |share| done * (share / LEVEL_SHARE).powf(1.0 / USUAL_POWER));

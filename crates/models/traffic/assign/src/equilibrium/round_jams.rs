@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Equilibrium, Runner, with};
 use crate::iteration::{FinishedRun, Iteration};
-use crate::schedule::knob;
+
+/// With more of the links to drive, an iteration of the trips near jams would save too little to pay for its estimates.
+const MOST_LINKS_PERCENT: u64 = 50;
 
 /// What a study has set aside meanwhile.
 #[derive(Clone, Serialize, Deserialize)]
@@ -21,7 +23,7 @@ pub struct Aside {
 }
 
 impl Aside {
-    pub fn runs(&self) -> [&FinishedRun; 3] {
+    fn runs(&self) -> [&FinishedRun; 3] {
         [&self.jams, &self.all_plans, &self.background]
     }
 
@@ -52,9 +54,19 @@ impl Aside {
 }
 
 impl Equilibrium {
-    /// The runs of earlier iterations that later ones will read.
-    pub fn set_aside(&self) -> Vec<FinishedRun> {
-        self.aside.iter().flat_map(Aside::runs).cloned().collect()
+    /// The runs that its last iteration has made needless.
+    pub fn spent(&self) -> Vec<&FinishedRun> {
+        let Some((last, earlier)) = self.iterations.split_last() else { return Vec::new() };
+        let mut runs = Vec::from_iter(earlier.last().into_iter().flat_map(|it| it.spent_after(last)));
+        runs.extend(last.locked.iter().chain(&last.jams));
+        // Those since the last that drove all trips have read it, and the first of them has taken theirs out.
+        if let Some([whole, first, ..]) =
+            earlier.iter().rposition(Iteration::drove_all).map(|at| &earlier[at..])
+        {
+            runs.extend([&whole.loading, whole.next_plans()].into_iter().chain(&first.jams));
+        }
+        runs.retain(|run| self.aside.iter().all(|aside| !aside.runs().contains(run)));
+        runs
     }
 
     /// Makes its plans those of the trips near the jams, or of all, before the loading of this name. Gives the run that looked
@@ -75,12 +87,15 @@ impl Equilibrium {
                 Ok(None)
             }
             // An earlier build may have gone on with all.
-            None if keeps_to_jams && (runner.has_finished(&name("jams")) || !runner.has_finished(loading)) => {
+            None if keeps_to_jams
+                && (runner.has_finished(&name("jams")) || !runner.has_finished(loading)) =>
+            {
                 let last = self.iterations.last().context("there is no loading to find jams in")?;
-                let (a, b, c) = (knob("JAM_MS", 60_000), knob("REACH_MS", 30_000), knob("SPREAD", 25));
-                let key = format!("jams={{plans='{}',loading='{}',a={a},b={b},c={c}}}", self.plans.id, last.loading.id);
-                let jams = runner.run(&name("jams"), with(&self.scenario, [key]), &[&self.plans, &last.loading])?;
-                if jams.total("links")? * 100 < knob("MOST", 100) * (jams.total("links")? + jams.total("other_links")?) {
+                let key = format!("jams={{plans='{}',loading='{}'}}", self.plans.id, last.loading.id);
+                let jams =
+                    runner.run(&name("jams"), with(&self.scenario, [key]), &[&self.plans, &last.loading])?;
+                let (links, other_links) = (jams.total("links")?, jams.total("other_links")?);
+                if (1..(links + other_links) * MOST_LINKS_PERCENT / 100).contains(&links) {
                     self.aside = Some(Aside {
                         all_plans: std::mem::replace(&mut self.plans, jams.clone()),
                         jams: jams.clone(),

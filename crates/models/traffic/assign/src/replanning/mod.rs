@@ -200,7 +200,11 @@ impl<N: BaseNetwork> Model for Replanning<N> {
                 has_trees: keys.get("has_trees").or(false).flag()?,
                 groves: OnceLock::new(),
                 // Only a comparison asks how much delay was replayed.
-                replay: if keys.get("keeps_to_jams").or(false).flag()? { None.into() } else { OnceLock::new() },
+                replay: if keys.get("keeps_to_jams").or(false).flag()? {
+                    None.into()
+                } else {
+                    OnceLock::new()
+                },
                 idle: Mutex::default(),
             })
         })

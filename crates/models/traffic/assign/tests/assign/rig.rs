@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Contraction, Cordon, FinishedRun, FirstPlans, Loading, Reader, Replanning,
-    Runner, Strain, Stretch, StretchAccount,
+    Admission, ChoosingLoading, Contraction, Cordon, FinishedRun, FirstPlans, Jams, Loading, Reader,
+    Replanning, Runner, Strain, Stretch, StretchAccount,
 };
 use tidewarp_model::{EarlierRun, EarlierRuns, Model, Scenario};
 use tidewarp_rows::{AttachedRuns, attachment_key, digest_without_asides, encode_part, read_words};
@@ -49,6 +49,15 @@ impl Memory {
         words.chunks(table.width()).filter(|row| row.last() > Some(&0)).map(|row| row[1]).collect()
     }
 
+    pub fn forget(&mut self, run: &FinishedRun) {
+        self.0.retain(|key, _| key.split('/').next() != Some(&run.id));
+    }
+
+    /// The runs that it has not forgotten.
+    pub fn held(&self) -> BTreeSet<String> {
+        self.0.keys().filter_map(|key| key.split('/').next()).map(String::from).collect()
+    }
+
     fn run_as<M: Model>(&mut self, name: &str, scenario: &Scenario) -> Option<FinishedRun> {
         let model: M = M::accepts(scenario).then(|| self.model(scenario))?;
         let (spec, (outcome, rows)) = (model.spec(), tidewarp_sequential::run(&model).unwrap());
@@ -73,6 +82,7 @@ impl Runner for Memory {
         let run = self.run_as::<StretchAccount>(name, &scenario);
         let run = run.or_else(|| self.run_as::<Stretch<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Cordon<City>>(name, &scenario));
+        let run = run.or_else(|| self.run_as::<Jams<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Strain<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<FirstPlans<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Contraction<City>>(name, &scenario));

@@ -148,9 +148,7 @@ impl Calibration {
             let iteration = equilibrium.iterate(runner, equilibrium.damping(left))?.clone();
             let number = equilibrium.iterations.len();
             note(format_args!("  iteration {number:3}  {}", describe(&iteration, self.study.expansion)));
-            if let [.., previous, _] = &equilibrium.iterations[..] {
-                runner.0.discard_iteration(previous, &iteration)?;
-            }
+            runner.0.discard(equilibrium.spent())?;
             if self.asked.ending(&equilibrium.iterations).is_some() {
                 break;
             }

@@ -28,6 +28,7 @@ pub fn write_iterations(folder: &Writer, series: &[Series]) -> Result<()> {
             column("switched", rows, |row| row.switched as i64),
             column("loading_digest", rows, |row| row.loading.digest.clone()),
             column("replanning_digest", rows, |row| row.replanning.digest.clone()),
+            column("driven_trips", rows, |row| row.trips_near_jams.unwrap_or(row.trips) as i64),
         ];
         branch.chain(columns).collect()
     };
