@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use tidewarp_assign::{
     Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Jams, Loading, Replanning,
-    Strain, Stretch, StretchAccount,
+    Response, Strain, Stretch,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -17,7 +17,6 @@ fn main() -> ExitCode {
     tidewarp::Models::default()
         .with::<tidewarp_phold::Phold>()
         // The runs of a study come first, since the plain models would take their scenarios too.
-        .with::<StretchAccount>()
         .with::<Stretch<City>>()
         .with::<Stretch<Imported>>()
         .with::<FirstPlans<City>>()
@@ -32,6 +31,8 @@ fn main() -> ExitCode {
         .with::<Strain<Imported>>()
         .with::<Replanning<City>>()
         .with::<Replanning<Imported>>()
+        .with::<Response<City>>()
+        .with::<Response<Imported>>()
         .with::<Admission<City>>()
         .with::<Admission<Imported>>()
         .with_hooks::<tidewarp_assign::BareLoading>(&TrafficHooks)

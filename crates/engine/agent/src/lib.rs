@@ -34,6 +34,7 @@ mod vigil;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use answers::RunList;
@@ -50,14 +51,14 @@ use prober::Prober;
 pub use saved::Saved;
 use scrubber::Scrubber;
 pub use task::{BlockingTask, TaskResult};
-use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId};
+use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, Outcome, PieceId, PieceKind, RunId};
 use tidewarp_coordinator::{Attendance, Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
     Provenance, Refusal, Speed, ToAgent, ToCoordinator, timing, validation,
 };
 use tidewarp_model::WorkerId;
-use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};
+use tidewarp_telemetry::{ClusterStatus, DiskRoom, Overview, TileMap, TimelineRow, Trace};
 use tidewarp_worker::Notice;
 pub use vigil::Usage;
 pub(crate) use writes::Writes;
@@ -73,6 +74,7 @@ pub enum AgentInput {
     Unadopted(Vec<RunId>),
     /// From an earlier life, or from timing the machine.
     Speed(Speed),
+    Room(Option<DiskRoom>),
     /// The machine is to be switched off. See [`tidewarp_messages::Draining`].
     Drain {
         voters: Vec<Address>,
@@ -87,7 +89,7 @@ pub enum AgentInput {
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
     Leftovers {
         scenarios: Vec<HistoryId>,
-        record: Box<Record>,
+        record: Arc<Record>,
     },
     Message {
         from: Address,
@@ -162,6 +164,7 @@ pub struct Agent {
     holdings: Holdings,
     catalog: CatalogKeeper,
     disk: DiskHealth,
+    room: Option<DiskRoom>,
     scrubber: Scrubber,
     health: Health,
     drain: drain::Drain,
@@ -195,6 +198,7 @@ impl Agent {
             members: BTreeMap::new(),
             mender: Default::default(),
             disk: DiskHealth::new(now),
+            room: None,
             health: Health::default(),
             drain: drain::Drain::default(),
             ailment_told: None,
@@ -223,7 +227,11 @@ impl Agent {
             let late_by = now - std::mem::replace(&mut self.next_tick, now + timing::TICK);
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
-            self.members.values_mut().for_each(|member| member.tick(now));
+            for (&run, member) in &mut self.members {
+                let goes_on =
+                    self.catalog.replica.catalog.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
+                member.tick(now, goes_on, &mut self.outbox);
+            }
             self.give_up_errands(now, None);
             if let Some(task) =
                 self.scrubber.next_task(now, &self.holdings, &self.catalog, self.config.incarnation)
@@ -301,13 +309,9 @@ impl Agent {
                     coordinator.link_broke(&peer);
                 }
             }
-            AgentInput::PeerEnded { peer, incarnation } => {
-                if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.note_end_of(now, &peer, incarnation);
-                }
-            }
+            AgentInput::PeerEnded { peer, incarnation } => self.election.note_end_of(now, &peer, incarnation),
             AgentInput::Notice { epoch, worker, notice } => {
-                if let Some(member) = member_in(&mut self.members, epoch) {
+                if let Some(member) = member_with_workers_of(&mut self.members, epoch) {
                     member.hear_worker(now, worker, notice, outbox);
                 }
             }
@@ -329,6 +333,7 @@ impl Agent {
                 self.heartbeat.bring_forward(now);
             }
             AgentInput::Unadopted(runs) => self.provenance.unadopted = runs,
+            AgentInput::Room(room) => self.room = room,
             AgentInput::Speed(speed) => self.health.speed = speed,
             AgentInput::Drain { voters } => self.begin_drain(now, voters),
             AgentInput::Votes(votes) => self.note_votes(now, votes),
@@ -390,6 +395,11 @@ impl Agent {
     /// Only the coordinator knows.
     pub fn machines(&self) -> Option<Attendance> {
         self.election.coordinator()?.machines(self.next_tick)
+    }
+
+    /// Only the coordinator knows.
+    pub fn cluster_status(&self) -> Option<ClusterStatus> {
+        self.election.coordinator()?.status()
     }
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest runs.
@@ -485,6 +495,8 @@ impl Agent {
             memory_bytes: self.config.memory_bytes,
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
+            is_apart: self.members.values().filter_map(Member::is_on_one_machine).min() == Some(true),
+            loading: self.members.iter().filter(|(_, it)| it.is_loading(now)).map(|(&run, _)| run).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
             draining: self.draining(),
@@ -522,11 +534,12 @@ impl Agent {
                 self.discarded.retain(|it| it.run != history.run);
                 self.health.note_enrolment(now, outbox);
                 self.disk.note_enrolment();
-                if let Some(mut old) =
-                    self.members.insert(history.run, Member::new(epoch, history, from.clone()))
-                {
-                    old.leave(outbox);
-                }
+                let mut member = Member::new(epoch, history, from.clone());
+                self.members
+                    .remove(&history.run)
+                    .into_iter()
+                    .for_each(|old| member.succeed(now, old, outbox));
+                self.members.insert(history.run, member);
                 self.take_inventory_when_tidy(history.run);
             }
             Message::Enrol { .. } => {}
@@ -561,7 +574,7 @@ impl Agent {
         deleted.into_iter().for_each(|run| self.forget_deleted(run));
         for member in self.members.values_mut() {
             if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
-                member.leave(&mut self.outbox);
+                member.leave_for_now(now, &mut self.outbox);
             }
         }
     }
@@ -688,7 +701,7 @@ impl Agent {
                 self.holdings.add_manifest(manifest);
                 self.check_share(manifest.run());
             }
-            TaskOutput::Tidied { run, removed } => {
+            TaskOutput::Tidied { run, removed, .. } => {
                 self.holdings.remove_manifests(*run, removed);
                 if let Some(position) = self.tidying.iter().position(|other| other == run) {
                     self.tidying.swap_remove(position);
@@ -719,6 +732,10 @@ impl Agent {
             _ => {}
         }
     }
+}
+
+fn member_with_workers_of(members: &mut BTreeMap<RunId, Member>, epoch: EpochId) -> Option<&mut Member> {
+    members.values_mut().find_map(|member| member.workers_of(epoch).is_some().then_some(member))
 }
 
 fn member_in(members: &mut BTreeMap<RunId, Member>, epoch: EpochId) -> Option<&mut Member> {

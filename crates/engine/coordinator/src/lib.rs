@@ -56,6 +56,7 @@ mod rounds_tests;
 mod search;
 mod slack;
 mod stage;
+mod status;
 mod submissions;
 mod succession;
 mod telemetry;
@@ -71,6 +72,7 @@ pub use election::{Election, Swapped};
 use job::{Intent, Job};
 pub use model_info::{HeldScenario, ModelInfo, ModelOrder, open_scenario};
 pub use outbox::{Effect, Effects};
+pub use placement::SPARE_COPIES;
 pub use planning::{Plan, PlanRequest};
 use queue::{Pool, Queue};
 pub use record::{Attempt, Census, NoAnswer, Record, UnusableRecord};
@@ -118,6 +120,10 @@ pub struct Coordinator {
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
+    /// The machines that were last asked for receipts, whichever the runs.
+    asked_for_receipts: Vec<Address>,
+    /// The runs that are being submitted again, each with the ticket that those tries share.
+    repeats: BTreeMap<RunId, tidewarp_catalog::Ticket>,
     /// The hosts that run etcd's members. An operator's etcd has none.
     voters: Vec<Address>,
     replication: Replication,
@@ -168,6 +174,8 @@ impl Coordinator {
             next_look_at_groups: now,
             requests: Vec::new(),
             confirmations: Vec::new(),
+            asked_for_receipts: Vec::new(),
+            repeats: BTreeMap::new(),
             voters: Vec::new(),
             answers: Vec::new(),
             succession: succession::Succession::default(),
@@ -300,6 +308,7 @@ impl Coordinator {
     }
 
     pub fn note_load(&mut self, cpu_ns: u64) {
+        self.succession.note_load(cpu_ns);
         let messages = std::mem::take(&mut self.messages);
         for &run in self.jobs.keys() {
             self.telemetry.entry(run).or_default().note_load(cpu_ns, messages);
@@ -469,7 +478,13 @@ impl Coordinator {
         self.queue.at_end = at_end.map(Entry::run).collect();
         for entry in self.record.unfinished().filter(|entry| entry.is_at_work()) {
             if self.queue.turn(entry.run()) == Turn::Queued {
-                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, Vec::new());
+                let loading = self
+                    .roster
+                    .known()
+                    .filter(|it| self.roster.is_loading(it, entry.run()))
+                    .cloned()
+                    .collect();
+                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, loading);
             }
         }
         let idle = self.record.unfinished().filter(|entry| !self.jobs.contains_key(&entry.run()));
@@ -479,7 +494,7 @@ impl Coordinator {
             let short_since = self.earlier_shortages.remove(&entry.saved);
             self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
         }
-        for entry in self.queue.serve(queued, &mut self.record, &Pool::of(&self.roster)) {
+        for entry in self.queue.serve(now, queued, &mut self.record, &Pool::of(&self.roster)) {
             self.start_run(now, Job::new(now, entry.history, Intent::Continue));
         }
     }
@@ -592,6 +607,7 @@ impl Coordinator {
             JobEvent::FoundPieces => self.repairs.note_pieces_found(run),
             JobEvent::Searched(search) => self.repairs.note_search(run, search),
             JobEvent::Attempt => attempts::note(&mut self.record, run),
+            JobEvent::Cleared => attempts::forget(&mut self.record, run),
             JobEvent::Started { demand, settings, allotment, machines } => {
                 self.queue.start(run, demand, &settings, Some(allotment), machines)
             }
@@ -643,10 +659,12 @@ impl Coordinator {
             }
             JobEvent::Failed => self.roster.detector.failures += 1,
             JobEvent::Done => _ = self.end_job(run),
-            JobEvent::CrowdedOut => {
+            JobEvent::CrowdedOut | JobEvent::GaveWay => {
                 self.end_job(run);
                 self.settle(run);
-                self.queue.keep_apart(run);
+                if matches!(event, JobEvent::CrowdedOut) {
+                    self.queue.keep_apart(run);
+                }
                 self.requeue(run);
             }
             JobEvent::Repaired => {

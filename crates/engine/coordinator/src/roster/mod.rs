@@ -1,6 +1,7 @@
 //! The machines that the coordinator knows of, and what each has last said. The detector judges which are up.
 
 mod disks;
+mod health;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use disks::Disk;
 pub use disks::Holders;
-use tidewarp_checkpoint::{Absent, Address, EpochId, RunId};
+use tidewarp_checkpoint::{Address, EpochId, RunId};
 use tidewarp_messages::copysets::{Site, Spread};
 use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, Trouble, timing};
 use tidewarp_model::Time;
@@ -228,6 +229,11 @@ impl Roster {
         self.detector.assess(machine).is_some_and(|it| it.is_draining)
     }
 
+    /// See [`AgentHeartbeat::loading`].
+    pub fn is_loading(&self, machine: &Address, run: RunId) -> bool {
+        self.machines.get(machine).is_some_and(|it| it.heartbeat.loading.contains(&run))
+    }
+
     pub fn is_in(&self, machine: &Address, epoch: EpochId) -> bool {
         self.heartbeat(machine)
             .is_some_and(|heartbeat| heartbeat.epochs.iter().any(|(other, _)| *other == epoch))
@@ -236,20 +242,6 @@ impl Roster {
     /// In the order of the list of hosts, and then by name, so that copysets change as little as they can.
     pub fn alive(&self) -> Vec<(&Address, &AgentHeartbeat)> {
         self.known().filter_map(|machine| Some((machine, self.heartbeat(machine)?))).collect()
-    }
-
-    /// The machines that cannot take part, each with the reason if it is alive.
-    pub fn absent(&self) -> Absent {
-        let describe = |address: &Address| match self.heartbeat(address) {
-            None => Some(address.clone()),
-            Some(heartbeat) => {
-                let fault = heartbeat.disk_fault.as_ref().map(|fault| format!("disk: {fault}"));
-                let ailment = self.ailment_of(address).map(|ailment| ailment.to_string());
-                let drain = heartbeat.is_draining().then(|| "it is draining".into());
-                drain.or(fault).or(ailment).map(|why| format!("{address} ({why})").into())
-            }
-        };
-        Absent(self.known().filter_map(describe).collect())
     }
 
     pub fn highest_epoch(&self) -> EpochId {
@@ -267,6 +259,11 @@ impl Roster {
 
     pub fn hears_most_hosts(&self) -> bool {
         2 * self.hosts.iter().filter(|host| self.heartbeat(host).is_some()).count() > self.hosts.len()
+    }
+
+    /// How many machines have spoken in this term.
+    pub fn size(&self) -> usize {
+        self.machines.len()
     }
 
     pub fn hosts(&self) -> &[Address] {
