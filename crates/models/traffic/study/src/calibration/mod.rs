@@ -203,9 +203,7 @@ impl Calibration {
                     [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
                 return runner.0.discard(runs.into_iter().chain(equilibrium.hierarchy())).map(|()| None);
             }
-            if let [.., previous, _] = &equilibrium.iterations[..] {
-                runner.0.discard_iteration(previous, &iteration)?;
-            }
+            runner.0.discard(equilibrium.spent())?;
             if self.asked.ending(&equilibrium.iterations).is_some() {
                 break;
             }
