@@ -117,6 +117,10 @@ We first blamed the bins, in which so small a shift shows only by luck. That was
 
 Another was to count only those who still use a far link. A bypass emptied a distant merge of all its trips, so nothing seemed at stake, and the trips that would have moved in were left out: 215 hours for 253. Those who leave a queue now count too.
 
+**A third** was to test each link by itself. In a city of 130,000 intersections, a downtown widening that saves nothing changed 1,727 queues beyond its first region, and five seeds agreed on 31 of them by chance. Those came to 4.1 hours, against a margin
+of 1.3, so there would have been no verdict, and the next region had 269,000 trips for 121,000. A limit on the share of false findings (Benjamini and Hochberg) leaves none of them. But with two or three seeds it would leave hardly any true one either, so a link also
+counts if it is larger than all those on which the seeds disagree.
+
 ## What is not known
 
 [The evidence](../docs/evidence/verdicts.md#regions) is of small cities and of little more than the first round. There the guard withheld ten verdicts of twenty whose intervals held all the same, so it errs on the side of larger regions.

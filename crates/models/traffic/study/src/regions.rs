@@ -7,7 +7,7 @@ use tidewarp_assign::{Equilibrium, FinishedRun};
 
 use crate::branch::{Branch, last_runs};
 use crate::by_seed::BySeed;
-use crate::interval::{CONFIDENCE, Confidence};
+use crate::interval::{CONFIDENCE, Confidence, mean};
 use crate::project::Project;
 use crate::runner::{Overseer, SideRunner};
 
@@ -138,15 +138,36 @@ pub struct Beyond(Vec<(u32, f64)>);
 
 impl Beyond {
     /// Given the base's and the project's under each seed.
+    ///
+    /// Among thousands of queues that only swing, the seeds agree on dozens by chance. So one must also be larger than any on which
+    /// they disagree, or else so sure that few such can be chance (Benjamini and Hochberg, 1995).
     pub fn of(seeds: &[[&Strains; 2]]) -> Self {
-        let confidence = Confidence::new(CONFIDENCE, seeds.len());
-        let saving = |link: &[u32; 2]| {
+        let by_seed = |link: &[u32; 2]| {
             let hours = |strains: &Strains| strains.0.get(link).copied().unwrap_or(0.0);
-            let saved = confidence.interval(seeds.iter().map(|[base, project]| hours(base) - hours(project)));
-            saved.excludes_zero().then_some((link[1], saved.mean))
+            (link[1], Vec::from_iter(seeds.iter().map(|[base, project]| hours(base) - hours(project))))
         };
         let links = BTreeSet::from_iter(seeds.iter().flatten().flat_map(|strains| strains.0.keys()));
-        let mut savings = Vec::from_iter(links.into_iter().filter_map(saving));
+        let all = Vec::from_iter(
+            links.into_iter().map(by_seed).filter(|it| it.1.iter().any(|&hours| hours != 0.0)),
+        );
+        let among = |count: usize| {
+            let confidence =
+                Confidence::new(1.0 - (1.0 - CONFIDENCE) * count as f64 / all.len() as f64, seeds.len());
+            move |saved: &[f64]| count > 0 && confidence.interval(saved.iter().copied()).excludes_zero()
+        };
+        let (is_agreed, mut sure) = (among(all.len()), all.len());
+        while let is_sure = among(sure)
+            && let fewer = all.iter().filter(|it| is_sure(&it.1)).count()
+            && fewer < sure
+        {
+            sure = fewer;
+        }
+        let (is_sure, mean_of) = (among(sure), |saved: &[f64]| mean(saved.iter().copied()));
+        let swing =
+            all.iter().filter(|it| !is_agreed(&it.1)).map(|it| mean_of(&it.1).abs()).fold(0.0, f64::max);
+        let counts = |saved: &[f64]| is_sure(saved) || is_agreed(saved) && mean_of(saved).abs() > swing;
+        let mut savings =
+            Vec::from_iter(all.iter().filter(|it| counts(&it.1)).map(|it| (it.0, mean_of(&it.1))));
         savings.sort_by(|one, other| one.1.abs().total_cmp(&other.1.abs()));
         Self(savings)
     }
@@ -162,5 +183,45 @@ impl Beyond {
             Some((end, *sum))
         });
         running.filter(move |&(_, sum)| sum > slight_hours).map(|(end, _)| end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_model::hash::mix;
+
+    use super::*;
+
+    /// The ends of the links that count, among 2,000 that swing by up to an hour and one that swings by up to ten.
+    fn counted(draw: u64, seeds: u64, real: &[(u32, f64, f64)]) -> Vec<u32> {
+        let luck = |seed: u64, link: u32| {
+            (mix(mix(draw << 8 | seed) ^ u64::from(link)) % 2001) as f64 / 1000.0 - 1.0
+        };
+        let links =
+            (100..2100).map(|link| (link, 0.0, 1.0)).chain([(99, 0.0, 10.0)]).chain(real.iter().copied());
+        let of_seed = |seed| {
+            Strains(
+                links
+                    .clone()
+                    .map(|(link, hours, swing)| ([link; 2], hours + swing * luck(seed, link)))
+                    .collect(),
+            )
+        };
+        let (bases, project) = (Vec::from_iter((0..seeds).map(of_seed)), Strains::default());
+        Beyond::of(&Vec::from_iter(bases.iter().map(|base| [base, &project])))
+            .0
+            .iter()
+            .map(|it| it.0)
+            .collect()
+    }
+
+    #[test]
+    fn under_a_tenth_of_chance_agreements_count_and_a_large_or_a_sure_change_always_does() {
+        let by_chance: usize = (0..20).map(|draw| counted(draw, 5, &[]).len()).sum();
+        assert!(by_chance < 200, "{by_chance}, where the seeds agree on about 2,000");
+        for draw in 0..20 {
+            assert!(counted(draw, 5, &[(1, 0.5, 0.01)]).contains(&1));
+            assert!(counted(draw, 2, &[(2, 30.0, 1.0)]).contains(&2));
+        }
     }
 }
