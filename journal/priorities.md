@@ -42,6 +42,7 @@ The stretches went on afterwards, but the ranking was cut off by a time limit, s
 
 From seed 4,000,000,000,001 the watched run is urgent or low, among others that are normal. `world/priorities.rs` goes by the wire, and demands that two runs of different priorities share no machine for 5 s in a calm cluster,
 that an urgent run is not queued for 8 s, that a run goes on from the GVT at which it gave way, and that a worker is paused only beside a higher run.
+The first 500 such seeds pass, and in 52 of them a run gave way and went on. No planted bug has yet shown that this checker can fail.
 
 ## What is not known
 

@@ -108,7 +108,7 @@ def main() -> None:
             for address in site.addresses:
                 site.start(address)
             trial = Trial(site)
-            while sum(it["health"] == "well" for it in trial.get("/cluster")["machines"]) < options.agents:
+            while sum(it["report"] is not None for it in trial.get("/cluster")["machines"]) < options.agents:
                 time.sleep(0.2)
             if options.ranking:
                 trial.make_study(options.ranking)
