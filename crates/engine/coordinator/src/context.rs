@@ -20,6 +20,8 @@ pub struct JobContext<'a> {
     pub now: Duration,
     /// Whether to check on the machines and on deadlines.
     pub is_review_due: bool,
+    /// How many machines the coordinator itself polls, in a round of each run that is at work.
+    pub machines_polled: usize,
     /// Epochs are claimed one at a time, so that agents hear of them in order.
     pub may_claim: bool,
     /// Whether its agent has already given way to another since it last helped to save a checkpoint.

@@ -199,6 +199,16 @@ impl Epoch {
         now >= self.began + self.worker_timeout
     }
 
+    /// By the coordinator itself, in each round.
+    pub fn machines_polled(&self) -> usize {
+        let children = self.members.tree.children(None).len();
+        if matches!(self.phase, Phase::Running(_)) {
+            children.min(self.members.audience.regulars.len())
+        } else {
+            0
+        }
+    }
+
     pub fn next_poll(&self) -> Option<Duration> {
         if let Phase::Running(rounds) = &self.phase { rounds.next_poll() } else { None }
     }
@@ -467,6 +477,7 @@ mod tests {
         let context = &mut JobContext {
             now: Duration::ZERO,
             is_review_due: false,
+            machines_polled: 0,
             may_claim: true,
             has_had_turn: false,
             budget_bytes: 0,

@@ -43,6 +43,7 @@ pub fn with_context(test: impl FnOnce(&mut JobContext)) {
     test(&mut JobContext {
         now: Duration::ZERO,
         is_review_due: false,
+        machines_polled: 0,
         may_claim: true,
         has_had_turn: false,
         budget_bytes: 0,

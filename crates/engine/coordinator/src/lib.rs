@@ -136,6 +136,8 @@ pub struct Coordinator {
     earlier_shortages: Shortages,
     /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
+    /// See [`JobContext::machines_polled`].
+    machines_polled: usize,
     /// Since its load was last noted.
     messages: u64,
 }
@@ -181,6 +183,7 @@ impl Coordinator {
             calm: attempts::Calm::new(now),
             earlier_shortages: Shortages::new(),
             is_review_due: true,
+            machines_polled: 0,
             messages: 0,
         };
         coordinator.read_clock(now);
@@ -363,6 +366,8 @@ impl Coordinator {
         let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.due_since(), run)));
         turns.extend(self.repairs.survey.iter().map(|it| (it.stage.due_since(), it.history.run)));
         turns.sort_unstable();
+        self.machines_polled =
+            self.jobs.values().filter_map(|it| it.stage.active()).map(|it| it.machines_polled()).sum();
         for (_, run) in turns {
             self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
         }
@@ -572,6 +577,7 @@ impl Coordinator {
             is_review_due,
             has_had_turn,
             budget_bytes: self.budget_bytes,
+            machines_polled: self.machines_polled,
             may_claim,
             record,
             recorded,

@@ -23,6 +23,10 @@ const LEAST_INTERVAL: Duration = Duration::from_millis(3);
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
 const INTERVAL_PER_MACHINE: Duration = Duration::from_micros(360);
 const GREATEST_INTERVAL: Duration = Duration::from_millis(40);
+/// Runs share the coordinator, whose machine may be saturated by 5,000 packets a second. So beyond as many polls as a round of
+/// the largest run takes, each lengthens the rounds of all.
+const INTERVAL_PER_POLL: Duration = Duration::from_millis(1);
+const POLLS_OF_ONE_RUN: usize = 32;
 /// Rounds come this many times as often while workers are waiting for them.
 const HURRY: u32 = 8;
 /// A tile's report takes about 20 bytes and a worker's 60, so the coordinator is sent at most about 10 MB a second.
@@ -247,8 +251,9 @@ impl Rounds {
             .min(GREATEST_INTERVAL);
         let is_awaited =
             (!report.busy && self.still_rounds < 4) || span / pace.step > (pace.window / 4).into();
-        self.next_poll =
-            (!self.is_closed).then(|| self.polled_at + interval / if is_awaited { HURRY } else { 1 });
+        let share = INTERVAL_PER_POLL * context.machines_polled.saturating_sub(POLLS_OF_ONE_RUN) as u32;
+        let interval = share.max(interval / if is_awaited { HURRY } else { 1 });
+        self.next_poll = (!self.is_closed).then(|| self.polled_at + interval);
 
         if !report.measurements.is_empty() {
             let took = context.now - self.polled_at;
