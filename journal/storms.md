@@ -16,6 +16,7 @@ The first was counted, on 80 agents as processes. The rest were found by reading
 | While any command waited, every agent sent a heartbeat for each revision, and the answer brought the next | Only the machines whose receipts are needed do so |
 | A machine with a stretch sent ten heartbeats a second, and 0.4 s of silence ended minutes of work | It is hurried only if some run's workers on other machines wait for it |
 | A stretch loads for minutes, which looked like a stall, so its members were probed every 2 s | One machine that loads from the start needs no link |
+| Ten runs of ten machines each had their rounds as often as if they were alone, and the coordinator polls such machines itself | Its polls are shared, at about a thousand a second |
 | Each of 400 watchers decoded the record, and fetched its manifest from the hosts and the coordinator, at every look | The record is decoded once, a manifest is fetched only if it is new, and a client with many runs holds each request longer |
 | The coordinator takes 64 submissions at once. The rest were sent again every 10 ms, by one more agent every 0.5 s | A command sends 16 at once, an agent backs off, and a client neither hurries nor gives up while its other questions are answered |
 | 0.55 s of silence unseated a coordinator, whatever that cost, and so did complaints that it was slower than idle hosts | Agents wait a quarter of a second longer for every eight epochs, up to 4 s. A coordinator that is using a quarter of a core heeds no complaint |
