@@ -14,6 +14,8 @@ pub struct Provenance {
     pub demand_scale: f64,
     /// Whether a gravity model invented the trips.
     pub made_up: bool,
+    /// Whether the files gave lengths in miles or feet, so that reports open in miles.
+    pub in_miles: bool,
     /// That of tolls, if the files named it.
     pub currency: Option<String>,
     pub caveats: Caveats,
@@ -26,6 +28,7 @@ impl Default for Provenance {
             copies: 1.0,
             demand_scale: 1.0,
             made_up: false,
+            in_miles: false,
             currency: None,
             caveats: Caveats::default(),
         }
@@ -44,6 +47,7 @@ impl Provenance {
             copies: network.get("copies").or(1.0).number(1.0..=f64::MAX)?,
             demand_scale: network.get("demand_scale").or(1.0).number(0.0..=f64::MAX)?,
             made_up: network.get("made_up_demand").or(false).flag()?,
+            in_miles: network.get("in_miles").or(false).flag()?,
             currency: network.get("currency").optional().map(|name| name.text()).transpose()?,
             caveats: Caveats::read(root)?,
         })
@@ -101,6 +105,7 @@ impl Provenance {
             (self.sample < 1.0, sample.as_str()),
             (self.copies > 1.0, copies.as_str()),
             (self.made_up, "made_up_demand = true\n"),
+            (self.in_miles, "in_miles = true  # the unit that reports open in\n"),
         ];
         let currency = self.currency.as_ref().map(|name| format!("currency = {}\n", serde_json::json!(name)));
         lines

@@ -17,7 +17,7 @@ use crate::terms::Terms;
 const USUAL_ITERATIONS: usize = 10;
 
 /// For one case under one seed. With fixed demand it does nothing.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Responder {
     elasticity: Option<Elasticity>,
     /// A project's own, or for the base those of every project.
