@@ -76,6 +76,7 @@ impl Rig {
         let context = &mut JobContext {
             now: self.now,
             is_review_due: false,
+            machines_polled: 0,
             may_claim: true,
             has_had_turn: false,
             budget_bytes: 0,
