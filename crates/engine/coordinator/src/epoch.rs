@@ -200,6 +200,16 @@ impl Epoch {
         now >= self.began + self.worker_timeout
     }
 
+    /// By the coordinator itself, in each round.
+    pub fn machines_polled(&self) -> usize {
+        let children = self.members.tree.children(None).len();
+        if matches!(self.phase, Phase::Running(_)) {
+            children.min(self.members.audience.regulars.len())
+        } else {
+            0
+        }
+    }
+
     /// Says whether it can be ended now. If its workers are running, it ends itself at a checkpoint. A lone worker may do all its
     /// work while it builds its tiles, and its agent pauses it meanwhile.
     pub fn give_way(&mut self, why: GiveWay) -> bool {
@@ -487,6 +497,7 @@ mod tests {
         let context = &mut JobContext {
             now: Duration::ZERO,
             is_review_due: false,
+            machines_polled: 0,
             may_claim: true,
             has_had_turn: false,
             budget_bytes: 0,
