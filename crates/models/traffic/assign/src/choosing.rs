@@ -25,6 +25,8 @@ pub struct Choosing<N, const IS_BARE: bool = false> {
     pub routed: Routed<N>,
     /// The loading before, which names the forks and has the times that drivers remember.
     yesterday: Option<EarlierRun>,
+    /// The run that found the [jams](crate::jams), while only the trips near those are driven.
+    jams: Option<EarlierRun>,
     habits: Habits,
     forks: OnceLock<Option<Forks>>,
 }
@@ -32,7 +34,9 @@ pub struct Choosing<N, const IS_BARE: bool = false> {
 impl<N: BaseNetwork, const IS_BARE: bool> Choosing<N, IS_BARE> {
     fn forks(&self) -> Option<&Forks> {
         self.forks
-            .get_or_init(|| Forks::read(&self.routed.roads, self.yesterday.as_ref()?, self.habits))
+            .get_or_init(|| {
+                Forks::read(&self.routed.roads, self.yesterday.as_ref()?, self.jams.as_ref(), self.habits)
+            })
             .as_ref()
     }
 }
@@ -63,6 +67,7 @@ impl<N: BaseNetwork, const IS_BARE: bool> Network for Choosing<N, IS_BARE> {
         Ok(Self {
             routed: Routed::read(root, settings)?,
             yesterday: yesterday.transpose()?,
+            jams: keys.get("jams").optional().map(|name| name.earlier_run()).transpose()?,
             habits: Habits {
                 perceived_percent: keys.get("perceived_percent").or(100).integer(0..=1000)?,
                 forgets: keys.get("forgets").or(false).flag()?,

@@ -68,6 +68,8 @@ fn the_trips_near_jams_come_down_the_ladder_alone_and_end_where_all_would() {
             assert_eq!((own.trips, own.unfinished), (right.trips, right.unfinished), "draw {draw}");
             assert!((own.vehicle_hours() / right.vehicle_hours() - 1.0).abs() < 0.005, "draw {draw}");
         }
+        let forks = memory.forks_in(&study.iterations[4].loading.id, 1);
+        assert!(jammed.iter().all(|&at| forks.contains(&at.into())), "draw {draw}");
         let near = routes(&memory, &graph, study.plans());
         let left_out = || before.iter().filter(|(trip, _)| !near.contains_key(trip));
         assert!(!jammed.is_empty() && left_out().flat_map(|it| it.1).all(|at| !jammed.contains(at)));
