@@ -27,6 +27,7 @@ The usual costs come from ten iterations under each seed, and not from the study
 
 An import rounds a table by its running total, and keeps only whole trips. A change of 20.4 trips in one cell then shifts the rounding of every later cell. In a row of 2,000 small cells, over 300 unrelated trips were dropped and as many added, the same ones under every seed.
 Such shifts alternate in sign, so a cell with one trip more is set against the next with one fewer. On Anaheim that change then adds 21 trips and drops none, and the study's own table changes nothing.
+A profile deals out trips by their running number, so it shifts too. With only the first rule, 2% more cars in Roanoke, or 2,652 trips, dropped 15,166. Moves between a pair's periods are now undone as well, but for as many as give each period the table's total, and 589 are dropped.
 Keeping the fractions in the import would be exact, but the file travels with every run, and earlier imports lack them.
 
 Added trips are numbered from 2,000,000,000, and the number tells the class. So the network's file stays as it is, and the base has the runs of a plain comparison.

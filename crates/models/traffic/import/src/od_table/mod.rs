@@ -62,6 +62,13 @@ impl Cell {
     }
 }
 
+/// What of a cell's trips depends on the cells before it.
+#[derive(Clone, Copy)]
+pub struct Rounding {
+    pub of_volumes: bool,
+    pub of_periods: bool,
+}
+
 /// The sum of any number of tables, under the names that they give their zones.
 #[derive(Default)]
 pub struct OdTable {
@@ -137,10 +144,11 @@ impl OdTable {
         self.cells.iter().any(|cell| cell.group.class.is_some())
     }
 
-    /// Whether a cell's whole trips, or their periods, depend on the cells before it.
-    pub fn is_rounded(&self) -> bool {
-        self.cells.iter().any(|cell| !cell.parts.is_multiple_of(PARTS))
-            || self.profiles.iter().any(|profile| profile.parts().count() > 1)
+    pub fn rounding(&self) -> Rounding {
+        Rounding {
+            of_volumes: self.cells.iter().any(|cell| !cell.parts.is_multiple_of(PARTS)),
+            of_periods: self.profiles.iter().any(|profile| profile.parts().count() > 1),
+        }
     }
 
     /// The times in which vehicles leave.

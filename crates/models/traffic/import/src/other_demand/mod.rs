@@ -106,7 +106,7 @@ impl OtherDemand {
         let (mut notes, mut rules) = (Notes::new(&[]), Rules::default());
         let files = demand_tables::named(path.into(), &mut notes)?;
         let table = demand_tables::read(&files, &options, &mut rules, &mut notes)?;
-        let is_rounded = table.is_rounded();
+        let rounding = table.rounding();
         let ids = Vec::from_iter(zones.iter().map(|zone| zone.id.clone()));
         let [own_classes, classes] = [&rules, &roads.rules].map(|rules| match &rules.classes[..] {
             [] => vec![Class::named("car")],
@@ -151,7 +151,7 @@ impl OtherDemand {
             ));
         }
         warnings.extend(check_total(wanted.len(), known.len(), &place)?);
-        Ok(Self { changes: matching::changes(known, wanted, is_rounded), reading, warnings })
+        Ok(Self { changes: matching::changes(known, wanted, rounding), reading, warnings })
     }
 }
 

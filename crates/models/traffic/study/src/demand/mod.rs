@@ -34,7 +34,24 @@ pub struct OwnTrips {
     project: String,
     file: String,
     warnings: Vec<String>,
+    #[serde(with = "packed")]
     changes: TripChanges,
+}
+
+/// A chain's record holds them, and is written again and again. As plain JSON they would take twenty times the room.
+mod packed {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
+    use tidewarp_import::TripChanges;
+
+    pub fn serialize<S: Serializer>(changes: &TripChanges, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&BASE64_STANDARD.encode(postcard::to_stdvec(changes).map_err(ser::Error::custom)?))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<TripChanges, D::Error> {
+        let bytes = BASE64_STANDARD.decode(String::deserialize(from)?).map_err(de::Error::custom)?;
+        postcard::from_bytes(&bytes).map_err(de::Error::custom)
+    }
 }
 
 /// What a verdict says of it.

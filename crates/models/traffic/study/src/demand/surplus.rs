@@ -46,7 +46,9 @@ impl Account {
         let place = demand.own_trips(project).map(|(place, _)| if is_base { place } else { 0 });
         let is_weighed = place.is_some() || matches!(demand, super::Demand::Elastic(_));
         let of_iteration = |(number, iteration): (usize, &Iteration)| {
-            let run = branch.responder.runs.get(number).filter(|_| is_weighed);
+            // A stop may have come between an iteration and its response.
+            let runs = &branch.responder.runs;
+            let run = runs.get(number).or(runs.last()).filter(|_| is_weighed);
             let tallies =
                 run.map(|run| Tally::of_run(run, place.unwrap_or(0), classes.len())).unwrap_or_default();
             let tallies = tallies.into_iter().chain(std::iter::repeat(Tally::default()));
