@@ -12,7 +12,7 @@ from . import ruled_town
 from .storm import Storm
 from .study import Study
 
-INCIDENTAL = ("id", "wall_s", "cpu_s", "recoveries")
+INCIDENTAL = ("id", "wall_s", "cpu_s", "core_hours", "recoveries")
 SUMMARIES = ("study.json", "comparison.json", "calibration.json", "ranking.json")
 
 
