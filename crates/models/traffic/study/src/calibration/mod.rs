@@ -32,7 +32,7 @@ use crate::runner::{ChainRunner, digest_of_runs};
 use crate::study::{State, Study, StudyRecord, describe, percent};
 use crate::{StopCheck, earlier_work};
 
-/// Rounds end once two in a row leave this share of the error.
+/// Rounds end once one leaves this share of the error. The first may do so only because the routes have changed.
 const LEFT_BY_GOOD_ROUNDS: f64 = 0.93;
 /// Or once it is no more than chance makes a count differ from day to day.
 const CHANCE_GEH: f64 = 1.0;
@@ -159,7 +159,7 @@ impl Calibration {
                 let (demand, runner) =
                     (reweighted(Vec::new())?, &mut InRound(&mut runner, "1-afresh".into()));
                 afresh = self
-                    .equilibrium(runner, &demand.0, Iteration::is_locked_up)?
+                    .equilibrium(runner, &demand.0, |it| it.is_locked_up() || it.locked.is_some())?
                     .map(|found| (demand, found));
             }
             let runner = &mut InRound(&mut runner, number.to_string());
@@ -174,11 +174,9 @@ impl Calibration {
             let modelled = passes::read(runner, &demand, &found.0, counts, &trips, &mut driven)?;
             rounds.push(judged(number, demand.0, factors, found, modelled));
             rounds.iter_mut().for_each(|round| round.judge(counts, &says));
-            let (earlier, last_two) = rounds.split_at(number.max(2) - 1);
-            let least = |rounds: &[Round]| rounds.iter().map(|round| round.error).fold(f64::MAX, f64::min);
-            if least(last_two) < CHANCE_GEH
-                || number > 1 && least(last_two) >= LEFT_BY_GOOD_ROUNDS * least(earlier)
-            {
+            let least_before = rounds[..number].iter().map(|round| round.error).fold(f64::MAX, f64::min);
+            let error = rounds[number].error;
+            if error < CHANCE_GEH || number > 1 && error >= LEFT_BY_GOOD_ROUNDS * least_before {
                 break;
             }
         }
@@ -197,13 +195,13 @@ impl Calibration {
             let iteration = equilibrium.iterate(runner, equilibrium.damping(left))?.clone();
             let number = equilibrium.iterations.len();
             note(format_args!("  iteration {number:3}  {}", describe(&iteration, self.study.expansion)));
+            runner.0.discard(equilibrium.spent())?;
             if number == 1 && is_a_false_start(&iteration) {
                 note(format_args!("  These routes lock up, so the round starts from the study's."));
                 let runs =
                     [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
                 return runner.0.discard(runs.into_iter().chain(equilibrium.hierarchy())).map(|()| None);
             }
-            runner.0.discard(equilibrium.spent())?;
             if self.asked.ending(&equilibrium.iterations).is_some() {
                 break;
             }
