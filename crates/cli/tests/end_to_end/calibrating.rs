@@ -200,3 +200,33 @@ fn the_adjusted_demand_does_not_keep_the_detours_of_the_old() {
         assert!(after[0] < 1100.0 && after[1] == on_main * after[0], "{after:?}");
     }
 }
+
+/// A grid of short streets, which the counted traffic locks up.
+#[test]
+fn a_demand_that_locks_up_is_not_the_result() {
+    let rig = Rig::new();
+    fs::create_dir(rig.path("files")).unwrap();
+    let lines = |heading: &str, rows: Vec<String>| format!("{heading}\n{}\n", rows.join("\n"));
+    let nodes = (0..25).map(|at| format!("{at},{},{}", at / 5 * 60, at % 5 * 60));
+    rig.write("files/node.csv", &lines("node_id,x_coord,y_coord", nodes.collect()));
+    let pairs = || (0..25).flat_map(|from| (0..25).map(move |to| (from, to)));
+    let streets = || pairs().filter(|&(from, to)| to == from + 5 || to == from + 1 && to % 5 > 0);
+    let links = streets().map(|(from, to)| format!("{from}-{to},{from},{to},false,60,600,40"));
+    let heading = "link_id,from_node_id,to_node_id,directed,length,capacity,free_speed";
+    rig.write("files/link.csv", &lines(heading, links.collect()));
+    let trips = pairs().filter(|(from, to)| from != to).map(|(from, to)| format!("{from},{to},4"));
+    rig.write("files/demand.csv", &lines("origin,destination,trips", trips.collect()));
+    rig.write(
+        "counts.csv",
+        &lines("link_id,count", streets().map(|(from, to)| format!("{from}-{to},400")).collect()),
+    );
+    rig.import("--period 07:00-07:15 --accept demand --length-unit metres --speed-unit kph");
+    rig.assign("--iterations 3", "study");
+    assert_eq!(rig.json("study/study.json")["locked_up"], false);
+
+    let said =
+        rig.start("calibrate study --counts counts.csv --rounds 1 --sequential --out fitted").exits_with(0);
+    said.says("so the round starts from the study's");
+    assert_eq!(rig.json("fitted/calibration.json")["after"]["trips"], 2400.0);
+    rig.ok("verify fitted");
+}

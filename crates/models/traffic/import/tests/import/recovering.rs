@@ -280,3 +280,19 @@ fn clones_of_a_steady_flow_seldom_make_a_rush_on_a_bridge() {
     println!("{waits:.0?}");
     assert!(waits.iter().sum::<f64>() < 6.0 * waits.len() as f64, "{waits:?}");
 }
+
+#[test]
+fn reweighted_trips_keep_the_routes_that_they_are_given() {
+    let files = Files::new("gmns")
+        .with("node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n")
+        .with("link.csv", "link_id,from_node_id,to_node_id,length\nlong,1,2,1200\nshort,1,2,1000\n")
+        .with("demand.csv", "origin,destination,trips\n1,2,10\n");
+    let trips = ImportedTrips::of(&files.import(&[]).scenario("")).unwrap();
+    let metres = |routes: &[Box<[u16]>]| {
+        let doubled = ImportedTrips::of(&trips.reweighted(&[2.0; 10], routes, 1.0).unwrap().0).unwrap();
+        doubled.all.iter().map(|trip| doubled.length_m(trip)).sum::<f64>()
+    };
+    // Exits are in the order of their links' ids. An empty route is none.
+    let some = [vec![[0].into(); 3], vec![[].into(); 2]].concat();
+    assert_eq!([metres(&[]), metres(&some)], [20_000.0, 21_200.0]);
+}

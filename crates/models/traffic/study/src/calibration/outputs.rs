@@ -106,7 +106,9 @@ pub(super) fn save(
     state: State,
 ) -> Result<CalibrationRecord> {
     let (counts, before) = (&asked.counts, &rounds[0]);
-    let after = rounds.iter().fold(before, |best, round| if round.error < best.error { round } else { best });
+    // Gridlock can fit counts well, and is no equilibrium.
+    let rank = |round: &Round| (round.last.is_locked_up(), round.error);
+    let after = rounds.iter().fold(before, |best, round| if rank(round) < rank(best) { round } else { best });
     let standing = |round: &Round| {
         let ([trips, mean_length_m], fit) =
             (cells.totals(&round.factors), |which| Fit::of(counts, &round.modelled, which));
@@ -153,6 +155,11 @@ pub(super) fn save(
     record
         .warnings
         .extend(asked.unsettled_warning(after).into_iter().chain(record.doubts(std::ptr::eq(before, after))));
+    record.warnings.extend(rounds.iter().any(|round| round.error < after.error).then(|| {
+        "A round that fitted better locked up, and is not used. The counts may be more than the roads can carry; check the \
+         capacities."
+            .into()
+    }));
 
     runner.chain.save_runs()?;
     let folder = runner.chain.folder();
