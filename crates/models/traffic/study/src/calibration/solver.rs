@@ -140,6 +140,8 @@ impl Problem {
             let pulls = self.on_causes(self.targets.iter().zip(0..).map(pull).collect(), &unchanged);
             curvatures.iter_mut().zip(pulls).for_each(|(sum, pull)| *sum += pull * pull / PROBES as f64);
         }
+        let pulls = self.on_causes(self.targets.iter().map(|it| it.in_total).collect(), &unchanged);
+        curvatures.iter_mut().zip(pulls).for_each(|(sum, pull)| *sum += pull * pull);
         curvatures.into_iter().map(f64::recip).collect()
     }
 }
