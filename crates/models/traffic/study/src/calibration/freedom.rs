@@ -14,6 +14,8 @@ use crate::StopCheck;
 /// What [`Problem::own_doubts`] are multiplied by. With more than the last, nearly every cell goes to its bound.
 const FREEDOMS: [f64; 2] = [0.3, 1.0];
 const FOLDS: usize = 5;
+/// A trial need only tell freedoms apart, and there may be fifteen.
+const STEPS_OF_A_TRIAL: usize = 300;
 /// Fewer roads cannot show a gain.
 const FEWEST_ROADS: usize = 20;
 /// A freedom must gain so many standard errors over none, and then so many over a smaller one.
@@ -65,7 +67,7 @@ impl Problem {
             {
                 *target = Target { per_unit: 0.0, in_total: 0.0, ..*target };
             }
-            rest.solve(check_stop).map(|factors| self.sums(|cell| factors[cell]))
+            rest.solve_within(STEPS_OF_A_TRIAL, check_stop).map(|factors| self.sums(|cell| factors[cell]))
         };
         let sums = (0..FOLDS).into_par_iter().map(sums_without).collect::<Result<Vec<_>>>()?;
         let mut misses = vec![0.0; roads];

@@ -15,7 +15,7 @@ use tidewarp::hash::mix;
 pub const CAUSES: usize = 9;
 /// Beyond so many of its units, a count that is not met pulls no harder. It may be wrong, or the network may.
 const LARGEST_PULL: f64 = 2.0;
-const MOST_STEPS: usize = 300;
+const MOST_STEPS: usize = 1500;
 const REMEMBERED_STEPS: usize = 8;
 /// The search ends once ten steps gain less than this share.
 const LEAST_GAIN: f64 = 1e-4;
@@ -61,8 +61,12 @@ pub struct Problem {
 impl Problem {
     /// Gives each cell's factor.
     pub fn solve(&self, check_stop: StopCheck) -> Result<Vec<f64>> {
+        self.solve_within(MOST_STEPS, check_stop)
+    }
+
+    pub fn solve_within(&self, steps: usize, check_stop: StopCheck) -> Result<Vec<f64>> {
         let mut causes = vec![0.0; self.kinds.len() + self.own_doubts.len()];
-        minimise(&mut causes, &self.scales(), |causes| self.cost(causes), check_stop)?;
+        minimise(&mut causes, &self.scales(), |causes| self.cost(causes), steps, check_stop)?;
         Ok(self.factors(&causes).into_iter().map(|[factor, _]| factor).collect())
     }
 
@@ -159,12 +163,13 @@ fn minimise(
     point: &mut Vec<f64>,
     scales: &[f64],
     cost_at: impl Fn(&[f64]) -> (f64, Vec<f64>),
+    most_steps: usize,
     check_stop: StopCheck,
 ) -> Result<()> {
     let ((mut cost, mut gradient), mut costs) = (cost_at(point), Vec::new());
     // Each step, the change that it made in the gradient, and their product.
     let mut history = VecDeque::<(Vec<f64>, Vec<f64>, f64)>::new();
-    while costs.len() < MOST_STEPS
+    while costs.len() < most_steps
         && costs.iter().rev().nth(9).is_none_or(|before| before - cost > LEAST_GAIN * cost)
     {
         check_stop()?;
