@@ -16,7 +16,7 @@ A row is seldom one vehicle. It is half a car if it is a shared ride, and four i
 |---|---|---|
 | Keep each vehicle's id in `network.bin` | It is exact where a row is one vehicle | Every worker would hold the ids. Half of the lone shared rides would have no vehicle, and a calibration drops and copies trips |
 | Give every row the skims' figures | It is simple | Nothing would come from the simulation, and the sums would not be the study's |
-| **List the rows beside the scenario, and share out each cell's vehicles afterwards** | No format changes. It holds for samples, seeds, calibrations and projects. Where each row is one vehicle, the results are exactly the study's | The command must be told the import's folder |
+| **List the rows beside the scenario, and share out each cell's vehicles afterwards** | No format changes. It holds for samples, seeds, calibrations and projects. Where each row is one vehicle, the results are exactly the study's | The command must be told the import's folder. The scenario keeps the list's digest, since another round's list would pass for it |
 
 Only the last was built. A row whose cell has no vehicle gets the cheapest route's figures, and says so.
 

@@ -148,13 +148,16 @@ def test_mistakes_are_named_and_nothing_is_written():
     Path("output/final_tours.csv").write_text(tours[: tours.index("499,")])
     with pytest.raises(tidewarp.BadInput, match="has no tour_id `499`"):
         imported()
-    Path("output/final_tours.csv").write_text(tours)
+    Path("output/final_tours.csv").write_text(tours + "499,7\n")
+    with pytest.raises(tidewarp.BadInput, match="another row gives this tour_id"):
+        imported()
+    Path("output/final_tours.csv").unlink()
     Path("output/final_households.csv").unlink()
     roads = imported()
-    assert any("no table of households" in guess for guess in roads.guesses)
+    assert all(f"no table of {kind}" in "".join(roads.guesses) for kind in ["households", "tours"])
 
     study = tidewarp.assign(roads, out="study", sequential=True, skim_minutes=0)
-    Path("other.csv").write_text(Path("roads/listed_trips.csv").read_text().replace(",14,", ",15,"))
+    Path("other.csv").write_text(Path("roads/listed_trips.csv").read_text().replace(",14,", ",13,"))
     Path("hours.csv").write_text("period,from,to\nAM,6,9\n")
     Path("slash.csv").write_text("period,from,to\nA/M,06:00,09:00\n")
     for options, message in [
@@ -163,8 +166,8 @@ def test_mistakes_are_named_and_nothing_is_written():
         ({"periods": "slash.csv"}, "letters and digits"),
         ({"periods": "periods.csv", "classes": {"SOV": "car"}}, "the study's classes are drivealone, shared2, shared3"),
         ({"trips": "files"}, "has no listed_trips.csv"),
-        ({"trips": "output/final_trips.csv"}, "not an import's list of trips"),
-        ({"trips": "other.csv"}, "the study has no zone `15`"),
+        ({"trips": "output/final_trips.csv"}, "not the list of the import that the study is of"),
+        ({"trips": "other.csv"}, "not the list of the import that the study is of"),
     ]:
         with pytest.raises(tidewarp.BadInput, match=message):
             tidewarp.feedback(study, out="back", **options)

@@ -67,11 +67,40 @@ fn a_corridor_that_is_in_doubt_is_refused() {
         ("street = 'Main Avenue'\nends = ['e1', 'Cross Street']", "both ends are the same place"),
         ("street = ['Main Avenue', 'Route 9']\nends = ['e1', 'Far Lane']", "in several places"),
         ("street = 'Low Road'\nends = ['e2', 's1']", "set one_way = true"),
-        ("street = 'Low Road'\nends = ['s1', 'e2']\none_way = true", "no way along"),
+        ("street = 'Low Road'\nends = ['s1', 'e2']\none_way = true", "there is no way along"),
         ("street = 'Low Road'\nlinks = ['low0']", "expected only one of links and street"),
         ("links = ['low0']\nends = ['e2', 's0']", "expected a `street` beside it"),
     ] {
         rig.write("project.toml", &format!("[[widen]]\n{keys}\n"));
         rig.refuses(&format!("{ASSIGN} out"), says);
     }
+}
+
+/// Main Street runs from `A` to `F`, but its 400 m before `E` have another name. Pass Road ends in 1.5 km of bends, whose ends
+/// are 300 m apart. High Road is divided, and its way back leaves `Q` by 300 m with another name.
+#[test]
+fn a_corridor_never_stops_short_in_silence() {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    let nodes = "A,0,0\nD,3000,0\nE,3400,0\nF,4400,0\nI,0,3000\nJ,2000,3000\nK,2000,3300\nP,0,-900\nQ,3000,-900\nR,2700,-880\n";
+    rig.write("files/node.csv", &format!("node_id,x_coord,y_coord\n{nodes}"));
+    let links = "ad,A,D,false,3000,Main Street\nde,D,E,false,400,Bridge\nef,E,F,false,1000,Main Street\n\
+                 ij,I,J,false,2000,Pass Road\njk,J,K,false,1500,Pass Road\n\
+                 pq,P,Q,true,3000,High Road\nqr,Q,R,true,300,Bridge\nrp,R,P,true,2700,High Road\n";
+    rig.write("files/link.csv", &format!("link_id,from_node_id,to_node_id,directed,length,name\n{links}"));
+    rig.write("files/demand.csv", "origin,destination,trips\nI,K,100\nK,J,70\n");
+    rig.import("--period 07:00-08:00 --length-unit metres --vot 20");
+
+    rig.write("project.toml", "[[widen]]\nstreet = 'Main Street'\nends = ['A', 'E']\n");
+    rig.refuses(&format!("{ASSIGN} bridge"), "give `street` a list of its names");
+    rig.write("project.toml", "[[widen]]\nstreet = 'High Road'\nends = ['P', 'Q']\n");
+    rig.start(&format!("{ASSIGN} high"))
+        .exits_with(0)
+        .says("has the node \"R\" for an end, 301 m from \"Q\"");
+    // The price is from end to end, and the bends are three sevenths of the way.
+    rig.write("project.toml", "[[toll]]\nstreet = 'Pass Road'\nends = ['I', 'K']\nprice = 2\n");
+    rig.ok(&format!("{ASSIGN} pass"));
+    let cents =
+        rig.json("pass/study.json")["history"][0]["loading"]["totals"]["toll_cents"].as_f64().unwrap();
+    assert!((cents - 200.0 * (100.0 + 70.0 * 3.0 / 7.0)).abs() < 100.0, "{cents}");
 }

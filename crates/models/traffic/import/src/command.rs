@@ -16,7 +16,7 @@ use crate::compiled::{Compiled, compile};
 use crate::demand::{Demand, Reason};
 use crate::formats::{self, Dataset, Factors};
 use crate::labels::{Labels, as_id, csv_table};
-use crate::listed_trips::{ListedTrip, ListedTrips};
+use crate::listed_trips::ListedTrip;
 use crate::network::FILE_KEY;
 use crate::notes::{Notes, Readings};
 use crate::options::Options;
@@ -90,6 +90,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let Readings { lines: reading, statement, copies, listed } = std::mem::take(&mut notes.reading);
     let (mut notes, caveats) = notes.finish();
     let (sample, made_up) = (factors.flow.min(1.0), options.gravity.is_some());
+    let listed = listed.into_table();
     let provenance = Provenance {
         sample,
         copies: (10.0 * copies).round().max(10.0) / 10.0,
@@ -97,6 +98,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
         made_up,
         in_miles: roads.in_miles,
         currency: roads.currency.clone(),
+        listed_trips: listed.as_deref().map(ListedTrip::digest),
         caveats: caveats.clone(),
     };
     let example = roads.unique_name(load.worst_link());
@@ -124,7 +126,7 @@ fn write_folder(
     compiled: Bytes,
     all_trips: Option<Vec<u8>>,
     demand: &Demand,
-    listed: ListedTrips,
+    listed: Option<Vec<u8>>,
     reading: &str,
     scenario: &str,
 ) -> io::Result<()> {
@@ -150,7 +152,7 @@ fn write_folder(
         )
     });
     let skipped = csv_table("reason,origin,destination,trips,person_id,leg", skipped);
-    let listed = listed.into_table().map(|table| (ListedTrip::FILE, table));
+    let listed = listed.map(|table| (ListedTrip::FILE, table));
     for (name, table) in labels.tables().into_iter().chain([(SKIPPED_FILE, skipped)]).chain(listed) {
         write(name, &table)?;
     }

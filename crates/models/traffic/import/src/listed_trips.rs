@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::path::Path;
 
 use tidewarp_model::{Time, format_clock};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::formats::table::Table;
 use crate::labels::as_id;
-use crate::problem::Result;
+use crate::problem::{Place, Result};
 
 pub struct ListedTrip<'a> {
     /// Those of the trip, and perhaps of its person and its household.
@@ -48,13 +49,25 @@ impl ListedTrips {
 impl ListedTrip<'_> {
     pub const FILE: &'static str = "listed_trips.csv";
 
-    pub fn read_each(path: &Path, mut visit: impl FnMut(ListedTrip, &Table) -> Result<()>) -> Result<()> {
-        let mut table = Table::open(path, &["trip_id"], None)?;
-        if !table.headings().eq(HEADINGS) {
-            let fix =
-                format!("give the {} that the import wrote beside its scenario, or that folder", Self::FILE);
-            return Err(table.heading_place().error("this is not an import's list of trips", fix));
+    pub(crate) fn digest(table: &[u8]) -> String {
+        format!("{:016x}", xxh3_64(table))
+    }
+
+    /// Refuses any list but the one with this digest.
+    pub fn read_each(
+        path: &Path,
+        digest: Option<&str>,
+        mut visit: impl FnMut(ListedTrip, &Table) -> Result<()>,
+    ) -> Result<()> {
+        let fix = format!("give the folder of that import, with its {} as it was written", Self::FILE);
+        let bytes = std::fs::read(path).map_err(|error| Place::whole(path).error(error, &fix))?;
+        if Some(Self::digest(&bytes).as_str()) != digest {
+            return Err(
+                Place::whole(path).error("this is not the list of the import that the study is of", fix)
+            );
         }
+        drop(bytes);
+        let mut table = Table::open(path, &["trip_id"], None)?;
         (0..HEADINGS.len()).for_each(|column| _ = table.take(column));
         table.each_row(|row| {
             let text = |column| row.text(Some(column)).map(|text| text.strip_prefix('\'').unwrap_or(text));

@@ -18,6 +18,8 @@ pub struct Provenance {
     pub in_miles: bool,
     /// That of tolls, if the files named it.
     pub currency: Option<String>,
+    /// The digest of the import's `listed_trips.csv`, if it wrote one.
+    pub listed_trips: Option<String>,
     pub caveats: Caveats,
 }
 
@@ -30,6 +32,7 @@ impl Default for Provenance {
             made_up: false,
             in_miles: false,
             currency: None,
+            listed_trips: None,
             caveats: Caveats::default(),
         }
     }
@@ -49,6 +52,7 @@ impl Provenance {
             made_up: network.get("made_up_demand").or(false).flag()?,
             in_miles: network.get("in_miles").or(false).flag()?,
             currency: network.get("currency").optional().map(|name| name.text()).transpose()?,
+            listed_trips: network.get("listed_trips").optional().map(|digest| digest.text()).transpose()?,
             caveats: Caveats::read(root)?,
         })
     }
@@ -108,10 +112,15 @@ impl Provenance {
             (self.in_miles, "in_miles = true  # the unit that reports open in\n"),
         ];
         let currency = self.currency.as_ref().map(|name| format!("currency = {}\n", serde_json::json!(name)));
+        let listed = self
+            .listed_trips
+            .as_ref()
+            .map(|digest| format!("listed_trips = {digest:?}  # the digest of that file\n"));
         lines
             .into_iter()
             .filter_map(|(differs, line)| differs.then_some(line))
             .chain(currency.as_deref())
+            .chain(listed.as_deref())
             .collect()
     }
 }

@@ -300,6 +300,7 @@ impl Study {
         let of_end = last_of_all.map(|last| {
             [
                 left_out(runner.chain.scenario()),
+                self.project.as_ref().map(|project| project.doubts.clone()).unwrap_or_default(),
                 self.deadline_warnings(&runner.chain, history),
                 warnings(last, history, self.goal, expansion),
             ]

@@ -76,7 +76,8 @@ impl List {
             .map(|zone| zone.id.as_str())
             .zip(0..);
         let (zones, classes) = (HashMap::<_, u32>::from_iter(zones), &roads.rules.classes);
-        ListedTrip::read_each(&file, |ListedTrip { ids, ends, class, period, vehicles }, row| {
+        let digest = roads.labels().and_then(|labels| labels.provenance.listed_trips.as_deref());
+        ListedTrip::read_each(&file, digest, |ListedTrip { ids, ends, class, period, vehicles }, row| {
             let stranger = |what: &str, name: &str| {
                 row.error(
                     format!("the study has no {what} `{name}`"),

@@ -14,6 +14,8 @@ use super::editor::Editor;
 const FURTHEST: (f64, f64) = (500.0, 0.25);
 /// A metre from an end weighs as much as so many along the street, so that a way reaches as near to its ends as it can.
 const WEIGHT_OF_AN_OFFSET: f64 = 4.0;
+/// A way that stops further from its end than this is warned of.
+const WIDEST_ROAD_M: f64 = 100.0;
 const MOST_SUGGESTED: usize = 6;
 
 struct Street<'a> {
@@ -25,7 +27,8 @@ struct Street<'a> {
     metres: f64,
 }
 
-pub fn links_along(editor: &Editor, table: &Setting) -> Result<Vec<Link>, ScenarioError> {
+/// Each with its share of the length of its direction.
+pub fn links_along(editor: &Editor, table: &Setting) -> Result<Vec<(Link, f64)>, ScenarioError> {
     let (street, ends) = (Street::named(editor, &table.get("street"))?, table.get("ends"));
     let [one, other] = &ends.list()?[..] else {
         return Err(
@@ -37,20 +40,45 @@ pub fn links_along(editor: &Editor, table: &Setting) -> Result<Vec<Link>, Scenar
     if one.iter().any(|node| other.contains(node)) {
         return Err(ends.error("both ends are the same place"));
     }
-    let no_way = |[from, to]: [usize; 2], advice: &str| {
-        ends.error(format!(
-            "no way along {} leads from {:?} to {:?}; {advice}",
-            street.name, ids[from], ids[to]
-        ))
+    let (nodes, directions) = ([&one[..], &other[..]], [[0, 1], [1, 0]]);
+    let furthest = FURTHEST.0.min(FURTHEST.1 * street.offset(one[0], &other));
+    let ways = |furthest| directions.map(|ends| street.way(ends.map(|end| nodes[end]), furthest));
+    // Each way's first and last node, with the end that it is for.
+    let tips = |(way, [from, to]): (&Option<Vec<Link>>, [usize; 2])| {
+        Vec::from_iter(way.iter().flat_map(|way| [(way[0].from, from), (way[way.len() - 1].to, to)]))
     };
-    let other_names = "if it changes its name on the way, give `street` a list of its names";
-    let mut links = street.way([&one, &other]).ok_or_else(|| no_way([0, 1], other_names))?;
-    if !table.get("one_way").or(false).flag()? {
-        let advice = format!("set one_way = true for the other direction alone; or {other_names}");
-        links.extend(street.way([&other, &one]).ok_or_else(|| no_way([1, 0], &advice))?);
+    // Only the other carriageway may stop short of an end.
+    let near = ways(furthest);
+    let near_tips = Vec::from_iter(near.iter().zip(directions).flat_map(tips));
+    let is_reached = |end: usize| near_tips.iter().any(|(tip, _)| nodes[end].contains(tip));
+    let ways = if is_reached(0) && is_reached(1) { near } else { ways(0.0) };
+
+    let (mut links, mut seen) = (Vec::new(), BTreeSet::new());
+    let wanted = if table.get("one_way").or(false).flag()? { 1 } else { 2 };
+    for (way, [from, to]) in ways.iter().zip(directions).take(wanted) {
+        let course = format!("along {} from {:?} to {:?}", street.name, ids[from], ids[to]);
+        for (tip, end) in tips((way, [from, to])) {
+            let metres = street.offset(tip, nodes[end]);
+            editor.doubts.borrow_mut().extend((metres > WIDEST_ROAD_M).then(|| {
+                let (tip, end) = (editor.node_id(tip), &ids[end]);
+                format!(
+                    "The way {course} has the node {tip:?} for an end, {metres:.0} m from {end:?}. If that is wrong, give each \
+                     direction a table of its own, with one_way = true."
+                )
+            }));
+        }
+        let way = way.as_ref().ok_or_else(|| {
+            let alone = if from == 1 { "set one_way = true for the other direction alone; or " } else { "" };
+            ends.error(format!(
+                "there is no way {course}; {alone}if it changes its name on the way, give `street` a list of its names"
+            ))
+        })?;
+        // Reserved lanes follow their road, and add nothing to the length.
+        let roads = way.chunk_by(|one, next| one.from == next.from);
+        let metres: f64 = roads.map(|road| f64::from(road[0].length_m)).sum();
+        let own = way.iter().filter(|link| seen.insert(link.id));
+        links.extend(own.map(|&link| (link, f64::from(link.length_m) / metres.max(f64::MIN_POSITIVE))));
     }
-    let mut seen = BTreeSet::new();
-    links.retain(|link| seen.insert(link.id));
     Ok(links)
 }
 
@@ -105,7 +133,7 @@ impl<'a> Street<'a> {
     fn end(&self, setting: &Setting) -> Result<Vec<LpId>, ScenarioError> {
         let id = setting.identifier()?;
         if let Some(node) = self.editor.find_node(&id) {
-            return match self.nodes.iter().any(|&own| self.metres_apart(own, node) <= FURTHEST.0) {
+            return match self.nodes.contains(&node) {
                 true => Ok(vec![node]),
                 false => Err(setting.error(format!("the node {id:?} is not on {}", self.name))),
             };
@@ -132,12 +160,12 @@ impl<'a> Street<'a> {
         Ok(nodes)
     }
 
-    /// The shortest along the street, from near one end to near the other.
-    fn way(&self, ends: [&[LpId]; 2]) -> Option<Vec<Link>> {
-        let offset = |node, end: &[LpId]| {
-            end.iter().map(|&it| self.metres_apart(node, it)).fold(f64::INFINITY, f64::min)
-        };
-        let furthest = FURTHEST.0.min(FURTHEST.1 * offset(ends[0][0], ends[1]));
+    fn offset(&self, node: LpId, end: &[LpId]) -> f64 {
+        end.iter().map(|&it| self.metres_apart(node, it)).fold(f64::INFINITY, f64::min)
+    }
+
+    /// The shortest along the street, from within so many metres of one end to as near the other.
+    fn way(&self, ends: [&[LpId]; 2], furthest: f64) -> Option<Vec<Link>> {
         let mut shortest = BTreeMap::<_, &Link>::new();
         for link in &self.links {
             let known = shortest.entry([link.from, link.to]).or_insert(link);
@@ -150,7 +178,7 @@ impl<'a> Street<'a> {
         for &node in &self.nodes {
             for ([from, to], end) in [[start, node], [node, goal]].into_iter().zip(ends) {
                 let metres =
-                    Some(offset(node, end)).filter(|&metres| metres <= furthest && metres.is_finite());
+                    Some(self.offset(node, end)).filter(|&metres| metres <= furthest && metres.is_finite());
                 edges.extend(metres.map(|metres| (from, to, WEIGHT_OF_AN_OFFSET * metres)));
             }
         }

@@ -1,6 +1,6 @@
 //! A network while a project is applied to it, and the reading of the names in a project.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeSet, HashSet};
 
 use tidewarp::{LpId, ScenarioError, Setting};
@@ -26,6 +26,8 @@ pub struct Editor<'a> {
     names: OnceCell<LinkNames>,
     pub added_nodes: Vec<AddedNode>,
     pub changes: Changes,
+    /// What the reading of its tables leaves open.
+    pub doubts: RefCell<Vec<String>>,
     /// All the network's, and the links whose own may have been changed.
     rules: Rules,
     ruled: BTreeSet<u32>,
@@ -65,6 +67,7 @@ impl<'a> Editor<'a> {
             names: OnceCell::new(),
             added_nodes,
             changes,
+            doubts: RefCell::default(),
             rules,
             ruled,
         }
@@ -214,7 +217,7 @@ impl<'a> Editor<'a> {
     /// A table's `links`, or those of its `street`, each once.
     pub fn links_of(&self, table: &Setting) -> Result<Vec<Link>, ScenarioError> {
         if let Some((_, true)) = one_of(table, &[("links", false), ("street", true)])? {
-            return links_along(self, table);
+            return Ok(links_along(self, table)?.into_iter().map(|(link, _)| link).collect());
         }
         let (list, mut seen) = (table.get("links"), HashSet::new());
         let roads = self.roads_named(&list)?;

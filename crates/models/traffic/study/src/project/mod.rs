@@ -129,7 +129,11 @@ impl Project {
             .map_err(|(problem, fix)| root.error(format!("{problem}; {fix}")))?
             .filter(|guess| Ok(Some(guess)) != weigh_tolls(&roads.rules, None).as_ref().map(Option::as_ref));
         let guess = guess.map(|guess| format!("The project's tolls rest on a guess: {guess}."));
-        let doubts = guess.into_iter().chain(toll_roads::unpriced_beside_one(&editor)).collect();
+        let doubts = guess
+            .into_iter()
+            .chain(toll_roads::unpriced_beside_one(&editor))
+            .chain(editor.doubts.take())
+            .collect();
         let changes = editor.finish();
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
         let ends = edits.iter().filter_map(|(_, table)| figures::hours(table).ok()).map(|hours| hours.to);

@@ -5,6 +5,7 @@ use tidewarp_import::Outline;
 use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{Ban, Classes, Penalty, Toll, lift};
 
+use super::corridor::links_along;
 use super::editor::Editor;
 use super::figures::{hours, one_of, short_ms};
 
@@ -12,16 +13,19 @@ use super::figures::{hours, one_of, short_ms};
 const MOST_LINKS_IN_A_TURN: usize = 12;
 
 pub fn toll(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
-    let links = match one_of(table, &[("links", false), ("street", false), ("cordon", true)])? {
-        Some((cordon, true)) => links_into(editor, &cordon)?,
-        _ => editor.links_of(table)?,
+    let in_full = |links: Vec<Link>| Vec::from_iter(links.into_iter().map(|link| (link, 1.0)));
+    let links = match one_of(table, &["links", "street", "cordon"].map(|key| (key, key)))? {
+        Some((cordon, "cordon")) => in_full(links_into(editor, &cordon)?),
+        // Whoever names a corridor does not count its links, so the price is from end to end.
+        Some((_, "street")) => links_along(editor, table)?,
+        _ => in_full(editor.links_of(table)?),
     };
     let (classes, hours) = (editor.classes(table.get("classes"))?, hours(table)?);
     let price = table.get("price").number(0.0..=1e9)?;
-    for link in links {
+    for (link, share) in links {
         let tolls = &mut editor.rules_of(&link).tolls;
         lift(tolls, |toll| toll.link == link.id, classes, hours);
-        tolls.push(Toll::new(link.id, classes, hours, price));
+        tolls.push(Toll::new(link.id, classes, hours, share * price));
     }
     Ok(())
 }

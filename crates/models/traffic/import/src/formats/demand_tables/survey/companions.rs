@@ -67,6 +67,11 @@ impl Companions {
                 table,
                 notes,
             )?;
+            if own.parties.is_none() {
+                notes.guess(format!(
+                    "each row of {name} is taken for one person, since no table of tours beside it gives a number_of_participants"
+                ));
+            }
         }
         let source =
             own.parties.as_ref().map(|it| format!("{}, `number_of_participants`", file_name(&it.path)));
@@ -118,8 +123,13 @@ impl Lookup {
             let figure = row.amount_in(Some(column))?.filter(|&figure| is_sound(figure));
             let figure =
                 figure.ok_or_else(|| row.wrong(Some(column), "give the file as ActivitySim wrote it"))?;
-            figures.insert(row.required_id(id)?.into(), figure);
-            Ok(())
+            match figures.insert(row.required_id(id)?.into(), figure) {
+                Some(other) if other != figure => Err(row.error(
+                    format!("another row gives this {} the {heading} {other}", key[0]),
+                    "keep one of them",
+                )),
+                _ => Ok(()),
+            }
         })?;
         notes.mark_read(&path);
         Ok(Some(Self { path, key: trips.column(key), figures }))
