@@ -83,3 +83,18 @@ the first twenty iterations. Iterations 21 to 40 then average 8.7% and 41 to 80 
 - The study has already shown where the gap stalls. So a case has stalled too once its gap is back there, within the same fifth. That was built, and needs no new threshold.
 
 The first attempt seemed to fail, since the pages' fixture cut its study short at ten iterations, with a gap of 18%. Such a study shows nothing, and its comparison still needs 160 iterations.
+
+## The time left
+
+It carried the trends of the gap and of the margin on to their goals. So it foretold all 60 iterations whenever the gap paused, though a gap that has stalled ends a study too, and whenever the first iterations made the margin wide.
+We recorded 95 drawn studies, and set each iteration's estimate against what was really left. The rule was then tried on 34 more.
+
+| studies that were ever out by over ten times | of 95 | of the 34 |
+|---|---|---|
+| As it was | 60 | 19 |
+| The gap stalls by one and a half times the iterations so far, or by ten | 50 | |
+| And the margin foretells no more than twice as many, or ten | 9 | |
+| **Or three times** | 1 | 1 |
+
+To blame the gap alone was a wrong guess. The median error stayed at 1.3 to 1.7 times, and one study that looked all but done went on for 40 times as long as foretold. A least estimate of an eighth or a quarter of the iterations so far changed nothing.
+On the way out of gridlock the estimate now counts the levels of storage that are left.

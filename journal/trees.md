@@ -50,4 +50,19 @@ A replanning of Chicago Regional now spends 36% on growing trees, at about 7 ms 
 | Inflated bounds in a desk's searches, so that it can make more | The second gap was 17.5% and 17.4% with half and all of the trip's share of delay, for 17.1% with none and a fifth more looks |
 | Giving up a trip once its tree shows no saving, and passing on only gains of 3.6 s | No gain beyond the noise |
 | Trees for the synthetic city | Not built. Its two million destinations would cost over 2,000 core-seconds, even by districts |
-| Trees for Sioux Falls | The gaps fell as fast, but nothing was saved on 76 links. And its hours came out 2.5% lower: about 75,100 with two seeds after 15 iterations, where the earlier searches gave 76,900 to 77,100, and both gaps were under 1%. We do not know why. Its equilibrium may hang on the way to it, and the desks now had other districts. On Chicago Sketch the two agree to 0.2% |
+| Trees for Sioux Falls | The gaps fell as fast, but nothing was saved on 76 links. And its hours came out 2.5% lower: about 75,100 with two seeds after 15 iterations, where the earlier searches gave 76,900 to 77,100, and both gaps were under 1%. That is [drift](#why-sioux-falls-differed). On Chicago Sketch the two agree to 0.2% |
+
+## Why Sioux Falls differed
+
+Its hours go on rising for a hundred iterations at a gap of well under 1%, and the two ways of finding routes climb at different speeds. So after 15 iterations either may be ahead.
+These are single studies with `--gap 0`, with trees allowed on any network. The first trial's demand was not recorded, so these are two near it.
+
+| vehicle-hours after | 15 | 30 | 60 | margin at 60 | 40 more by the other way |
+|---|---|---|---|---|---|
+| 0.57 of the demand, by searches | 71,460 | 72,248 | 73,564 | 3,314 | 75,148 |
+| By trees | 74,527 | 74,831 | 75,445 | 1,985 | 75,933 |
+| 0.6 of the demand, by searches | 91,532 | 93,130 | 93,991 | 3,024 | |
+| By trees | 92,815 | 94,219 | 94,689 | 949, at 80 | |
+
+Here trees are the higher, by up to 4%, where they had been the lower. The difference shrinks, and each lies within the other's margin. Searches that start from the trees' routes stay there, at a gap of 0.3%,
+while trees that start from the searches' routes go on up. So we saw one equilibrium and no fault in the trees. Two studies that stop at a gap of 1% cannot be compared more closely than their margins.

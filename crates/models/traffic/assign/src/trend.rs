@@ -18,7 +18,7 @@ const RECENT_PART: usize = 8;
 /// A gap has stalled if the last doubling has left this share of it.
 const STALLED_SHARE: f64 = 0.8;
 /// Fewer iterations cannot show that.
-const LEAST_TO_STALL: usize = 10;
+pub const LEAST_TO_STALL: usize = 10;
 
 /// Why a study needs no more iterations.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

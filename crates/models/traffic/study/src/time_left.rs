@@ -4,12 +4,17 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use tidewarp::Outlook;
-use tidewarp_assign::{Iteration, LEVEL_SHARE, Trend, levels_left};
+use tidewarp_assign::{Iteration, LEAST_TO_STALL, LEVEL_SHARE, Trend, levels_left};
 
 /// The trend is taken over so many iterations, since a gap swings as it falls.
 const RECENT: usize = 4;
 /// A gap falls about as a power of the iteration's number. It is taken to be this one, and less so the longer the study is.
 const USUAL_POWER: f64 = 2.0;
+/// One that falls more slowly than it needs to is taken to stall after so many times the iterations so far, which also ends a study.
+/// `journal/settling.md` has the trials.
+const STALLING: f64 = 1.5;
+/// A wide margin of the hours mostly shows the first few iterations, which leave it all at once. So it foretells no more than this.
+const FORESIGHT: f64 = 3.0;
 /// An iteration of only the trips near jams, in those of all.
 const ROUND_JAMS: f64 = 0.5;
 /// The last loading and the outputs, in iterations.
@@ -81,7 +86,7 @@ impl Countdown {
     }
 }
 
-/// For a study that goes on. The margin of its hours is taken to fall as a gap usually does.
+/// For a study that goes on. The margin of its hours is taken to halve in each doubling.
 pub fn iterations_left(history: &[Iteration], goal: f64, most: usize) -> f64 {
     if let Some(last) = history.last().filter(|last| goal > 0.0 && !last.is_of_the_real_network()) {
         // The gaps on the way out of gridlock tell nothing of its end.
@@ -90,8 +95,8 @@ pub fn iterations_left(history: &[Iteration], goal: f64, most: usize) -> f64 {
     }
     let (trend, most) = (Trend::of(history), most - history.iter().filter(|it| !it.drove_all()).count());
     let done = trend.gaps().len() as f64;
-    let for_hours =
-        trend.margin_share().map_or(0.0, |share| done * (share / LEVEL_SHARE).powf(1.0 / USUAL_POWER));
+    let for_hours = trend.margin_share().map_or(0.0, |share| done * share / LEVEL_SHARE);
+    let for_hours = for_hours.min((FORESIGHT * done).max(LEAST_TO_STALL as f64));
     let for_gap = match trend.gap_has_stalled() && goal > 0.0 {
         true => 1.0,
         false => left_for_gap(trend.gaps(), goal, most),
@@ -111,7 +116,8 @@ fn left_for_gap(gaps: &[f64], goal: f64, most: usize) -> f64 {
         Some(gap) if power > 0.0 => done * (gap / goal).powf(1.0 / power),
         _ => f64::INFINITY,
     };
-    needed.ceil().min(most as f64).max(done + 1.0) - done
+    let until_stalled = if goal > 0.0 { (STALLING * done).max(LEAST_TO_STALL as f64) } else { f64::INFINITY };
+    needed.min(until_stalled).ceil().min(most as f64).max(done + 1.0) - done
 }
 
 #[cfg(test)]
@@ -119,13 +125,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_iterations_left_follow_the_trend_as_far_as_the_limit() {
+    fn the_iterations_left_follow_the_trend_as_far_as_the_limit_or_a_stall() {
         let falling = Vec::from_iter((1..=5).map(|number| 0.195 / f64::from(number)));
-        assert_eq!([60, 12].map(|most| left_for_gap(&falling, 0.01, most)), [11.0, 7.0]);
+        assert_eq!([60, 8].map(|most| left_for_gap(&falling, 0.01, most)), [5.0, 3.0]);
         assert_eq!(left_for_gap(&[0.2], 0.01, 60), 4.0);
         assert_eq!(left_for_gap(&[0.2, 0.005], 0.01, 60), 1.0);
         assert_eq!(left_for_gap(&[0.225, 0.11], 0.01, 60), 8.0);
-        assert_eq!(left_for_gap(&[0.03; 8], 0.01, 60), 52.0);
+        assert_eq!(left_for_gap(&[0.03; 8], 0.01, 60), 4.0);
         for gaps in [[0.05, 0.06], [0.0, 0.0]] {
             assert_eq!(left_for_gap(&gaps, 0.0, 60), 58.0);
         }
