@@ -3,8 +3,10 @@
 mod rounding;
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use rayon::prelude::*;
+use tidewarp_model::Time;
 use tidewarp_model::hash::mix;
 use tidewarp_traffic::rules::{Class, ClassId, Classes};
 
@@ -60,6 +62,13 @@ impl Cell {
     fn is_like(&self, other: &Self) -> bool {
         (self.group, self.ends) == (other.group, other.ends)
     }
+}
+
+/// What of a cell's trips depends on the cells before it.
+#[derive(Clone, Copy)]
+pub struct Rounding {
+    pub of_volumes: bool,
+    pub of_periods: bool,
 }
 
 /// The sum of any number of tables, under the names that they give their zones.
@@ -133,14 +142,24 @@ impl OdTable {
         classes.into_iter().map(|(_, class)| class).collect()
     }
 
+    /// The name of a group's class, and the times within which it leaves.
+    pub fn describe(&self, Group { class, profile }: Group) -> (Option<&str>, Range<Time>) {
+        let edges = || {
+            self.profiles[profile as usize].parts().flat_map(|part| [part.start, part.start + part.length])
+        };
+        let [start, end] = [edges().min(), edges().max()].map(|edge| Time::from(edge.unwrap_or(0)));
+        (class.map(|class| self.classes[usize::from(class)].name.as_str()), start..end)
+    }
+
     pub fn has_vehicles(&self) -> bool {
         self.cells.iter().any(|cell| cell.group.class.is_some())
     }
 
-    /// Whether a cell's whole trips, or their periods, depend on the cells before it.
-    pub fn is_rounded(&self) -> bool {
-        self.cells.iter().any(|cell| !cell.parts.is_multiple_of(PARTS))
-            || self.profiles.iter().any(|profile| profile.parts().count() > 1)
+    pub fn rounding(&self) -> Rounding {
+        Rounding {
+            of_volumes: self.cells.iter().any(|cell| !cell.parts.is_multiple_of(PARTS)),
+            of_periods: self.profiles.iter().any(|profile| profile.parts().count() > 1),
+        }
     }
 
     /// The times in which vehicles leave.
