@@ -2,7 +2,7 @@
 //!
 //! It joins two published ideas: sweeps with a lane for each source (Delling and others, 2011), and lazy potentials (Strasser and Zeitz, 2021).
 
-use tidewarp_model::LpId;
+use tidewarp_model::{LpId, prefetch};
 
 use crate::hierarchy::{Hierarchy, Hop, Units};
 
@@ -38,20 +38,39 @@ pub(crate) struct Horizon {
     times: Vec<Lanes>,
 }
 
+/// The times from one origin.
+pub(crate) struct View<'a> {
+    horizon: &'a mut Horizon,
+    hierarchy: &'a Hierarchy,
+    lane: usize,
+}
+
+impl View<'_> {
+    /// `None` if it is too far to tell.
+    #[inline(always)]
+    pub fn time_to(&mut self, at: LpId) -> Option<Units> {
+        let place = self.horizon.place(self.hierarchy, at);
+        Some(self.horizon.times[place].0[self.lane]).filter(|&time| time < Units::MAX)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, at: LpId) {
+        if let Some(times) = self.horizon.times.get(self.horizon.places[at as usize] as usize) {
+            prefetch(&times.0[self.lane]);
+        }
+    }
+}
+
 impl Horizon {
-    /// Gives the time from this origin to any intersection.
     #[inline]
-    pub fn from(&mut self, hierarchy: &Hierarchy, origin: LpId) -> impl FnMut(LpId) -> Units {
+    pub fn from<'a>(&'a mut self, hierarchy: &'a Hierarchy, origin: LpId) -> View<'a> {
         let lane = origin % FAN_ORIGINS;
         // One that a panic cut short is begun again.
         if self.first_origin.take() != Some(origin - lane) {
             self.begin(hierarchy, origin - lane);
         }
         self.first_origin = Some(origin - lane);
-        move |at| {
-            let place = self.place(hierarchy, at);
-            self.times[place].0[lane as usize]
-        }
+        View { horizon: self, hierarchy, lane: lane as usize }
     }
 
     fn begin(&mut self, hierarchy: &Hierarchy, first_origin: LpId) {
