@@ -29,3 +29,53 @@ These are single studies of `benchmarks/study/jam.toml` on a crowded machine. A 
 | Forks with choice | 5,755 | 2,139 |
 
 The forks are fewer because those that only the gridlock blocked no longer keep their choice.
+
+## Choice for all near a jam
+
+The first trial at full size was on five cores. Its region had 43,751 intersections, and 5.6 million trips that drove 18.5% of the links. A loading of those took 230 to 360 core-seconds, where one of all took 790.
+But at 130% of the storage a block locked, with 3,142 forced releases. Only 9,086 of the region's intersections had choice, and only 38 of the 90 that had a delay of over a quarter of an hour.
+Before, the locked first loading had given choice to the whole downtown as a side effect. So every intersection of the region now gets it. The figures above are from before that.
+
+## At full size
+
+The question for 100 machines was whether the city comes down the ladder so, and to the same hours. This is one study at `6ce938a0`, on hosts that were 20 to 30% slower than for the one before.
+
+| | before | round the jams |
+|---|---|---|
+| Iterations of all trips, and round the jams | 11 and 0 | 4 and 8 |
+| Vehicle-hours | 6,937,388 | 6,924,688 |
+| Last gap | 0.92% | 0.90% |
+| Seconds | 681 | 563 |
+
+Of the 118 s, about 70 are owed to [the hierarchy's districts](district-hierarchy.md). It took about 26,000 core-seconds, where the earlier study would have taken about 33,000 on those hosts. So it **misses** the aim of 10,800 by far.
+
+| a run, in seconds and core-seconds | of all trips | round the jams |
+|---|---|---|
+| Loading | 20 to 41; 860 to 1,650 | 17 to 30; 490 to 740 |
+| Replanning | 11 to 15; 730 to 1,070 | 7 to 10; 480 to 725 |
+| Admission | 6; 200 | 3.5; 120 |
+
+We had expected an iteration round the jams to cost a third, and it costs over half. A cluster's loading is a chain of hops however few trips it has, and the searches in jams are the dear ones.
+
+## Cheaper searches in jams
+
+We gave one fan in 122 the trips and the delays of the second loading at full size, with a step of 6. Of 328,876 trips 43,688 searched. The 6% of the searches that took over 1,024 labels took 68% of all labels, and found 38% of the saving.
+
+| | labels in a search | saving found, % of all time |
+|---|---|---|
+| As it is | 259 | 2.66 |
+| Also stop at the first route that is no slower than the trip's own | 244 | 2.65 |
+| Drop a label that a quarter, or half, of the delay still ahead would put over the limit | 235, 208 | 2.64, 2.55 |
+| Bounds inflated by the trip's whole share of delay, or twice that | 193, 181 | 2.44, 2.11 |
+| Bounds inflated where the trip's own delays lie, by half of them or three quarters | 167, 145 | 2.35, 2.08 |
+| No search for the half of the trips that need the largest savings | 146 | 1.37 |
+
+Each buys its labels with savings, so none was kept. Asking early for a label's memory changes no route, and took 4.3 and 3.7 s to 3.5 and 3.3. That was kept.
+
+## Not built
+
+| idea | why not |
+|---|---|
+| Begin at 800%, and guess from that loading whether the true storage would lock | It would spare the locked loading, which is 20 s and 890 core-seconds. A city with a first gap of 7.9% does not lock and one with 9.6% does, and a wrong guess would cost a whole ladder |
+| Let the last loading serve as `final` | [As before](cheap-loadings.md#not-built): it has other bins, and must be verified without choice |
+| Fewer machines for a loading round the jams | It should waste less, but only a cluster can tell |
