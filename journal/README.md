@@ -155,6 +155,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [hierarchy](hierarchy.md) | What replaces the fans' sweeps, and where should a large study start? |
 | [trees](trees.md) | How do the trips between zones find their routes, with tolls or without? |
 | [sparing-choice](sparing-choice.md) | Why did the city lock up, and what keeps it moving? |
+| [round-the-jams](round-the-jams.md) | Must a large study drive all its trips at every level of storage? |
 | [cheap-loadings](cheap-loadings.md) | Why did a study's loading cost 3.6 plain runs, and start so late? |
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
 | [lost-inputs](lost-inputs.md) | What does a study do when an input is lost? |
@@ -171,6 +172,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [sumo-comparison](sumo-comparison.md) | Does an independent simulator agree? |
 | [spare-cores](spare-cores.md) | How does one comparison use a whole machine? |
 | [ranking](ranking.md) | How do many projects share a base, and what does a deadline leave? |
+| [activitysim](activitysim.md) | How does a row that is half a car, or ten, get its own result? |
 | [calibration](calibration.md) | How is a demand fitted to counts when queues move the routes? |
 | [what-a-sample-cannot-tell](what-a-sample-cannot-tell.md) | What is said where a sample cannot tell a real queue from chance? |
 | [like-against-like](like-against-like.md) | Which queues are news, and whose are they? |

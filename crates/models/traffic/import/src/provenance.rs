@@ -14,8 +14,12 @@ pub struct Provenance {
     pub demand_scale: f64,
     /// Whether a gravity model invented the trips.
     pub made_up: bool,
+    /// Whether the files gave lengths in miles or feet, so that reports open in miles.
+    pub in_miles: bool,
     /// That of tolls, if the files named it.
     pub currency: Option<String>,
+    /// The digest of the import's `listed_trips.csv`, if it wrote one.
+    pub listed_trips: Option<String>,
     pub caveats: Caveats,
 }
 
@@ -26,7 +30,9 @@ impl Default for Provenance {
             copies: 1.0,
             demand_scale: 1.0,
             made_up: false,
+            in_miles: false,
             currency: None,
+            listed_trips: None,
             caveats: Caveats::default(),
         }
     }
@@ -44,7 +50,9 @@ impl Provenance {
             copies: network.get("copies").or(1.0).number(1.0..=f64::MAX)?,
             demand_scale: network.get("demand_scale").or(1.0).number(0.0..=f64::MAX)?,
             made_up: network.get("made_up_demand").or(false).flag()?,
+            in_miles: network.get("in_miles").or(false).flag()?,
             currency: network.get("currency").optional().map(|name| name.text()).transpose()?,
+            listed_trips: network.get("listed_trips").optional().map(|digest| digest.text()).transpose()?,
             caveats: Caveats::read(root)?,
         })
     }
@@ -101,12 +109,18 @@ impl Provenance {
             (self.sample < 1.0, sample.as_str()),
             (self.copies > 1.0, copies.as_str()),
             (self.made_up, "made_up_demand = true\n"),
+            (self.in_miles, "in_miles = true  # the unit that reports open in\n"),
         ];
         let currency = self.currency.as_ref().map(|name| format!("currency = {}\n", serde_json::json!(name)));
+        let listed = self
+            .listed_trips
+            .as_ref()
+            .map(|digest| format!("listed_trips = {digest:?}  # the digest of that file\n"));
         lines
             .into_iter()
             .filter_map(|(differs, line)| differs.then_some(line))
             .chain(currency.as_deref())
+            .chain(listed.as_deref())
             .collect()
     }
 }
