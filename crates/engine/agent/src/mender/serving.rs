@@ -72,7 +72,7 @@ impl Agent {
         output: TaskOutput,
     ) {
         let serving = &mut self.mender.serving;
-        serving.owed.entry(asker.clone()).and_modify(|count| *count -= 1);
+        serving.owed.entry(asker.clone()).and_modify(|count| *count = count.saturating_sub(1));
         let gift = match output {
             TaskOutput::ForCoordinator(ToCoordinator::Manifest(manifest)) => Gift::Manifest(manifest),
             TaskOutput::ForAgent(_, ToAgent::Keep { piece, mut bytes }) => {
