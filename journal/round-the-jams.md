@@ -57,6 +57,12 @@ Of the 118 s, about 70 are owed to [the hierarchy's districts](district-hierarch
 
 We had expected an iteration round the jams to cost a third, and it costs over half. A cluster's loading is a chain of hops however few trips it has, and the searches in jams are the dear ones.
 
+## Other checks
+
+A smaller copy of the jammed city, with 30,000 intersections and trips of 12 links, ended at 105,373 hours. The same study on all trips, begun by the earlier build, ended at 105,313.
+Three kills round the jams left its digest as it was. A city of another shape ended at 107,645 hours, and four more iterations of all trips stayed within 0.3% of that.
+That city was **not** set against the whole ladder, and no gap round the jams was measured by `check-gap.py`.
+
 ## Cheaper searches in jams
 
 We gave one fan in 122 the trips and the delays of the second loading at full size, with a step of 6. Of 328,876 trips 43,688 searched. The 6% of the searches that took over 1,024 labels took 68% of all labels, and found 38% of the saving.
@@ -78,4 +84,6 @@ Each buys its labels with savings, so none was kept. Asking early for a label's 
 |---|---|
 | Begin at 800%, and guess from that loading whether the true storage would lock | It would spare the locked loading, which is 20 s and 890 core-seconds. A city with a first gap of 7.9% does not lock and one with 9.6% does, and a wrong guess would cost a whole ladder |
 | Let the last loading serve as `final` | [As before](cheap-loadings.md#not-built): it has other bins, and must be verified without choice |
+| Fewer levels round the jams, such as 300, 150, 115, 103 and 100% | Each costs about 1,300 core-seconds and 35 s. With choice everywhere they may do, but no study has tried them |
+| A cap on the chance to switch there | Desks refuse three proposals in four, so half the searches might do nearly as well. No study has tried it |
 | Fewer machines for a loading round the jams | It should waste less, but only a cluster can tell |
