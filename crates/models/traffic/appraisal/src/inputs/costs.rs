@@ -40,7 +40,10 @@ impl Costs {
                 maintenance: row.number_in(maintenance)?,
                 life_years: row.amount_in(life)?.filter(|&years| years > 0.0),
             };
-            projects.entry(name_in(row, project)?.to_owned()).or_default().push(cost);
+            // It may have been copied from ranking.csv, with the apostrophe that keeps it text.
+            let name = name_in(row, project)?;
+            let name = name.strip_prefix('\'').filter(|rest| tidewarp_import::as_text(rest) == name).unwrap_or(name);
+            projects.entry(name.to_owned()).or_default().push(cost);
             Ok(())
         })?;
         table.check_total_rows(&Vec::from_iter(capital.into_iter().chain(maintenance)))?;
