@@ -90,3 +90,19 @@ not every build of GDAL reads GeoParquet. It is tested with `ogrinfo` and `ogr2o
 
 Three bugs were planted at once: the grid upside down, comparison by link number, and rows put in the period after their own.
 The three browser tests meant for them failed, and no others.
+
+## Pages for a board
+
+A modeller who tried Roanoke, Virginia, could not hand the pages over.
+
+| fault | remedy | not chosen |
+|---|---|---|
+| Each opened with a warning of the other periods' matrices | A matrix that differs from a chosen one only in its period is a note of the import | To drop the warning for every matrix: a forgotten `TRK_AM` is a real doubt |
+| A corridor was a pink blob | Each short link had a ring. Now only a place that is small as a whole has one | |
+| Maps had no names | The greatest streets in view are named, where there is room | Place names or tiles would need the internet, which a page may not use |
+| Miles were shown as kilometres | The import notes the unit of its lengths | `measure` keeps `--units`, since its files' headings follow that |
+| Text could run as a formula in `links.csv`, `ranking.csv` and the measures | It gets an apostrophe | Not for ids such as `-12#3`, which can call nothing, and by which programs join tables |
+
+A corridor may be named by its street and two ends. On Roanoke that gave exactly the 34 and the 30 links that the modeller had listed for two divided roads, and for I-81 its 67 and two more.
+The first version let any way stop 500 m short of an end, for the sake of the other carriageway. So it dropped a bridge with another name in silence, and the project then saved 0.6 hours in place of 104.
+One direction must now reach each end.

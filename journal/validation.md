@@ -35,6 +35,9 @@ and the 135 delayed journeys among those had a bias of -3.9% and a 95th percenti
 At first only counts outside the run were passed over. But Roanoke's import sets `end` to 27:00 for trips that leave by 09:00, so of a whole day's 850,000 counts by quarter hour, 531,000 were set against empty roads.
 The limit is now the hours in which trips leave.
 
+That limit was first rounded up to the clock's hour, so a count for 08:00 to 09:00 was set against trips that ended at 08:15. It is now rounded to a quarter, which is about as long as a trip takes to reach a counter.
+Journeys and calibrations have the same limit. A calibration used to take any count within the run, and would raise a morning's trips to meet the traffic of the hour after it.
+
 ## What an observed time means
 
 Surveys give times for each link, between timing points, from the route's start, or for the whole route in every row. One heading cannot tell them apart, and to add up cumulative times would fail every route in silence.

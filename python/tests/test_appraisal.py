@@ -204,6 +204,12 @@ def test_names_stay_text_in_pages_and_tables(office):
         assert set(pd.read_csv(f"out/{name}.csv", dtype=str).project) == {BRIDGE, f"'{ODD}", "007"}
 
 
+def test_a_projects_name_may_be_copied_from_its_ranking(office):
+    write_csv("costs.csv", "project,year,capital,maintenance,life_years", [(f"'{ODD}", 2029, 7_000_000, "", 50)])
+    years = tidewarp.appraise("appraisal.toml", out="copied").by_year()
+    assert 7_000_000 in set(years.amount[years.project == ODD].abs())
+
+
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
 def test_files_from_excel_and_notepad_give_the_same(office, encoding):
     clean = tidewarp.appraise("appraisal.toml", out="clean")

@@ -42,7 +42,8 @@ impl Costs {
             };
             // It may have been copied from ranking.csv, with the apostrophe that keeps it text.
             let name = name_in(row, project)?;
-            let name = name.strip_prefix('\'').filter(|rest| tidewarp_import::as_text(rest) == name).unwrap_or(name);
+            let name =
+                name.strip_prefix('\'').filter(|rest| tidewarp_import::as_text(rest) == name).unwrap_or(name);
             projects.entry(name.to_owned()).or_default().push(cost);
             Ok(())
         })?;
