@@ -22,7 +22,9 @@ const NODES_IN_A_ZONE: u32 = 16;
 const BANDS: usize = 10;
 const BAND_DOUBT: f64 = 0.02;
 const LENGTH_DOUBT: f64 = 0.007;
-/// The part of a count's variance by chance that is allowed for, until the counts show that they scatter more.
+/// Beyond chance, a count may be out by this share.
+const COUNT_DOUBT: f64 = 0.03;
+/// The part of that variance that is allowed for, until the counts show that they scatter more.
 const LEAST_SCATTER: f64 = 0.3;
 
 pub struct Cell {
@@ -149,7 +151,7 @@ impl Cells {
         let mut terms =
             Vec::from_iter(shares.map(|alike| (alike[0], (self.expansion * alike.len() as f64) as f32)));
         // A count's own figure cannot say how far to trust it, or a dead detector would be trusted most.
-        let variance = |vehicles: f64| 10.0 + self.expansion * vehicles;
+        let variance = |vehicles: f64| 10.0 + self.expansion * vehicles + (COUNT_DOUBT * vehicles).powi(2);
         let target = |(count, modelled): (&Count, &f64)| {
             let weight = if count.is_fitted() { count.weight } else { 0.0 };
             Target {
