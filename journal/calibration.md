@@ -86,3 +86,64 @@ Studies had changed too, so the gain cannot be put down to calibration alone.
 
 For pairs, the first round's linear problem was then solved with each of its 485 counts left out in turn. A prior that was told the true kind of error took 9.5 to 8.2, and so did the best
 of 72 mixtures of priors. So no tuning of the priors will halve that error: a few hundred counts say too little of single pairs.
+
+## A real region
+
+On Roanoke, Virginia, with 504 field counts and a made-up demand, a round took the share of fitted counts with a GEH under 5 from 50% to 49%. The aim was 68%, and 66% of those held out, in equilibrium.
+
+**The counts were taken for noise.** The learnt scatter was twelve times a sound count's, and the mean cell moved by 5%. These fits are on the study's fixed routes, in a copy of the solver in Python.
+
+| On fixed routes | fitted | held out | its %RMSE |
+|---|---|---|---|
+| Before | 50% | 60% | 31.7 |
+| As it was | 50% | 60% | 30.3 |
+| With no cap on the doubts, or with far counts trusted | 50% | 60% to 61% | 30.3 to 30.5 |
+| With a cause for each cell, whose doubt is learnt from a high start | 55% | 65% | 28.8 |
+| Plain least squares within the bounds | 72% | 73% | 23.9 |
+| A cause for each cell, at a freedom of 0.3 | 66% | 69% | 25.6 |
+| **At 1** | 75% | 70% | 23.9 |
+| At 3, with three quarters of the trips at the bound | 77% | 72% | 23.7 |
+
+The wrong guess was that the likelihood would find this freedom if it were offered. It knows nothing of the bounds, which are what keep a free fit sound. But no fixed freedom will do: on Chicago Sketch with wrong origins, a freedom of 1
+took the held-out share from 83% to 69%. So each round tries the freedoms on fitted roads that are left out in turn, and takes one only if it clearly gains.
+
+**The routes take a quarter back.** In equilibrium the counts moved 0.72 to 0.85 as far as on fixed routes, since roads that are emptied draw other trips.
+
+| In equilibrium, fitted and held out | round 1 | round 2 | round 3 | the sum of the fitted counts |
+|---|---|---|---|---|
+| Free cells | 68%, 63% | **70%, 56%** | 69%, 58% | 7% low |
+| **And the total of the counts held** | **66%, 66%** | 67%, 63% | No better | 3% low |
+
+The rounds in bold were chosen, by the fitted counts alone. The %RMSE of the second went from 38.7 to 28.1, and from 31.7 to 27.1 held out. **So the aim for the fitted counts is missed by two points.**
+The other is met, but 101 counts tell a share only to within five points, and we had seen them when we added the total. Five folds of the fitted counts went from 50% to 55% on fixed routes, and to 56% without the total.
+It was kept because a fit that eases off far counts came out 7% low, and took 5% off a demand that was already too small. The free fit moves the mean cell by a third, and 28% of the trips are at the bound.
+
+To weigh the counts by chance alone, with no share of each allowed, gained a point on Roanoke's fixed routes and lost one of %RMSE on Chicago's. It is in `d6758469`, and was never tried in equilibrium.
+
+### Starting from the last routes
+
+A round's routes go into its scenario, so that `assign` still gives the reported fit. The first round tries an import's routes, for [the reason above](#why-chicago-sketch-stalled), and gives them up if they lock up.
+
+| | first gap | iterations |
+|---|---|---|
+| Chicago Sketch, from an import's routes | 9% | 6 |
+| The next round, from the last routes | 1.2% | 4 |
+| Roanoke, from an import's routes | 570% to 720% | 11, in its study |
+| From the last routes | 2%, 39%, or 230% to 500% | 4 to 10 |
+
+Roanoke still locked up in four such starts of six. A first loading has no choice at forks, and its departures are drawn again, which is our guess at why.
+
+### Chicago Sketch again
+
+A third draw, with 600 counts. Each figure is the held-out %RMSE. No round freed its cells.
+
+| up | origins | destinations | pairs |
+|---|---|---|---|
+| 53.2 to 2.2 | 23.2 to 8.5 | 29.6 to 7.2 | **8.4 to 8.0** |
+
+The first and third were made before the total was held. Errors of single pairs still do not halve, and are two trials in ten, so nine in ten is out of reach. The other six trials were not made.
+
+All these runs stopped each fit at 300 steps, and went on for two poor rounds. With the total held, 300 left a small test at nearly three times its error, so the last fit of a round now has 1,500. One poor round now ends the work.
+Neither change has been tried on these networks.
+
+With `--deadline` at 6, 12, 20 and 30 s on Chicago Sketch, the command ended 0.4 to 1.8 s early.
