@@ -8,6 +8,7 @@ use tidewarp::hash::mix;
 use tidewarp::{ColumnKind, Context, Model, ModelSpec, Scenario, ScenarioError, Table};
 
 const IS_THE_PROGRAM: &str = "LARGE_CALLS_PROGRAM";
+const LONG_CALL: &str = "a_long_call_that_notes_its_headway_is_not_taken_for_stuck";
 const LPS: u32 = 4096;
 const BUDGET_MIB: u64 = 16;
 const INBOX_BYTES: u64 = 256 << 10;
@@ -19,6 +20,8 @@ struct LargeCall {
     messages: u64,
     rows: u64,
     passing_items: u64,
+    /// Each takes 10 ms, and is noted as headway.
+    steps: u64,
 }
 
 impl Model for LargeCall {
@@ -36,6 +39,7 @@ impl Model for LargeCall {
                 messages: count("messages")?,
                 rows: count("rows")?,
                 passing_items: count("passing_items")?,
+                steps: root.get("steps").or(0).integer(0..=u64::MAX)?,
             })
         })
     }
@@ -59,6 +63,10 @@ impl Model for LargeCall {
             for _ in 0..self.passing_items {
                 lp.push_back(0, ());
                 lp.pop_front(0);
+            }
+            for _ in 0..self.steps {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+                tidewarp::note_headway();
             }
         }
     }
@@ -93,6 +101,11 @@ fn main() -> ExitCode {
         return tidewarp::main::<LargeCall>();
     } else if has("--list") && !has("--ignored") {
         println!("large_calls_keep_real_workers_to_their_budget: test");
+        println!("{LONG_CALL}: test");
+    } else if has(LONG_CALL) {
+        // It outlasts nine timeouts, which is as far as they grow.
+        let scenario = "model = 'large-call'\nmessages = 0\nrows = 0\npassing_items = 0\nsteps = 500";
+        assert_eq!(summary_of(scenario, "--workers 2 --worker-timeout 500ms")["events_committed"], 1);
     } else if !has("--ignored") {
         let cases = [
             [2, 0, 0, 0],

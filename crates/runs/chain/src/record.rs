@@ -12,6 +12,7 @@ use tidewarp_results::{Folder, Summary, hex, is_plain_name};
 use tidewarp_rows::attachment_key;
 pub use tidewarp_run::Attachments;
 use tidewarp_run::exit::Exit;
+use tidewarp_run::share_out;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 pub const RECORD: &str = "chain-record.json";
@@ -263,11 +264,10 @@ impl Entry {
     pub fn read_unchecked(&self, chain: &Folder) -> anyhow::Result<(Attachments, String)> {
         let (copy, mut files) = (chain.within(copy_path(&self.name)), Attachments::new());
         for Table { name: table, .. } in &self.tables {
-            for (index, part) in copy.file_names(table)?.iter().enumerate() {
-                files.insert(
-                    attachment_key(&self.run.id, table, index),
-                    copy.read(part)?.unwrap_or_default().into(),
-                );
+            for (index, part) in
+                share_out(copy.file_names(table)?, |part| copy.read(part)).into_iter().enumerate()
+            {
+                files.insert(attachment_key(&self.run.id, table, index), part?.unwrap_or_default().into());
             }
         }
         let hash = hash_of(&files);

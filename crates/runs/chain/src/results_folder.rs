@@ -177,11 +177,10 @@ fn try_into(
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
     let mut chain = lock();
     let (models, interrupt, report) = (chain.models, chain.interrupt.clone(), chain.report.clone());
-    let report_on = |folder: &Folder, scenario, spec| {
-        report.write_quietly(
-            &Run { folder: folder.clone(), scenario: with_attached_runs(scenario), spec },
-            models,
-        );
+    let as_run = |folder: &Folder, scenario, spec| Run {
+        folder: folder.clone(),
+        scenario: with_attached_runs(scenario),
+        spec,
     };
     let (finished, stopwatch) = (chain.finished(name)?, Stopwatch::start());
     chain.mend_inputs(name, &scenario, inputs)?;
@@ -191,7 +190,8 @@ fn try_into(
     let mut asides = models.hooks(&scenario).asides(&scenario);
     asides.retain(|it| saved.as_ref().is_none_or(|saved| saved.scenario.overrides.contains(it)));
     scenario.overrides.extend(asides);
-    let mut for_agents = None;
+    // With a cluster the command's cores are idle, so they sum the parts for the report as those come.
+    let (mut for_agents, mut begun, is_followed) = (None, None, chain.is_on_cluster() && saved.is_none());
     if finished.is_none() {
         inputs.iter().try_for_each(|input| chain.keep(input))?;
         chain.begin_work()?;
@@ -229,7 +229,7 @@ fn try_into(
         let is_stale = set_aside_stale_report(&folder, models.hooks(&request.scenario).report_files())?;
         unless_stopped(complete(&folder, &spec, summary)?)?;
         if is_stale {
-            report_on(&folder, ruled, spec);
+            report.write_quietly(&as_run(&folder, ruled, spec), models, None);
         }
         return Ok(run.clone());
     }
@@ -240,7 +240,11 @@ fn try_into(
     let reviewer = Reviewer { models, scenario: &ruled };
     let task = |scenario| Task { scenario, model, models, stopwatch: &stopwatch, interrupt: &interrupt };
     let summary = if let Some((venue, ref scenario)) = for_agents {
-        let summary = venue.run_into(&folder, None, task(scenario))?;
+        let follow = || report.start_following(&as_run(&folder, ruled.clone(), spec.clone()), models);
+        let follower = is_followed.then(follow).flatten();
+        let summary = venue.run_into(&folder, None, task(scenario));
+        begun = follower.and_then(|follower| follower.finish().ok()?);
+        let summary = summary?;
         chain.others_cpu_s += stopwatch.agents_cpu_s.get().unwrap_or(&0.0);
         drop(chain);
         // The agents' scenario lacks the inputs that they hold themselves.
@@ -254,7 +258,7 @@ fn try_into(
     let summary = reviewer.add_warnings(summary);
     let spec = models.change_rules(&mut ruled, &spec, &summary).map_or(spec, |model| model.spec());
     let summary = unless_stopped(complete(&folder, &spec, summary)?)?;
-    report_on(&folder, ruled, spec);
+    report.write_quietly(&as_run(&folder, ruled, spec), models, begun);
     let run = ChainedRun::of(id.to_string(), summary);
     match finished {
         Some(finished) if finished.digest == run.digest => Ok(finished),

@@ -21,7 +21,7 @@ pub mod vetting;
 
 use std::time::Duration;
 
-pub use in_process::spare_cores::CORES;
+pub use in_process::spare_cores::{CORES, share_out};
 pub use models::ModelSet;
 pub use venue::{Attachments, Cores, Task, Venue};
 

@@ -106,13 +106,18 @@ impl AfterRun {
         if run.spec.lps > MOST_LPS_PLANNED_EARLY {
             return self.wait_for(run, models, simulate);
         }
-        let follower = (!self.no_report).then(|| {
-            let (run, hooks) = (run.clone(), models.hooks(&run.scenario));
-            Follower::start(move || hooks.report(&run, &report::Options::default()))
-        });
+        let follower = self.start_following(run, models);
         let outcome = simulate();
         self.conclude(run, models, || follower.map_or(Ok(None), Follower::finish));
         outcome
+    }
+
+    /// For a folder that has no parts yet.
+    pub fn start_following(&self, run: &Run, models: &ModelSet) -> Option<Follower> {
+        (!self.no_report && run.spec.lps <= MOST_LPS_PLANNED_EARLY).then(|| {
+            let (run, hooks) = (run.clone(), models.hooks(&run.scenario));
+            Follower::start(move || hooks.report(&run, &report::Options::default()))
+        })
     }
 
     /// Reads nothing until `simulate` has ended, since a resumed run may replace damaged parts.
@@ -128,10 +133,11 @@ impl AfterRun {
         outcome
     }
 
-    /// For a run within a chain, which has a report and warnings of its own.
-    pub fn write_quietly(&self, run: &Run, models: &ModelSet) {
+    /// For a run within a chain, which has a report and warnings of its own. `begun` is what a follower has summed.
+    pub fn write_quietly(&self, run: &Run, models: &ModelSet, begun: Option<Box<dyn ModelReport>>) {
         let options = report::Options { geometry: has_geometry(run, models), ..Default::default() };
-        let write = || report::write(run, &options, plan(run, &options, models)?, &warnings(run, models)?);
+        let own = || begun.map_or_else(|| plan(run, &options, models), |begun| Ok(Some(begun)));
+        let write = || report::write(run, &options, own()?, &warnings(run, models)?);
         if let Some(Err(error)) = (!self.no_report).then(write) {
             note(format_args!("warning: {} has no report: {error:#}", run.folder.path().display()));
         }

@@ -36,7 +36,9 @@ pub fn prepare_last_iteration(
     last: &Iteration,
     skim_period_ms: Option<Time>,
 ) -> Result<impl FnOnce(&Writer) -> Result<()> + Send + use<>> {
-    let (plans, replanning) = (chain.fetch(&last.plans.id)?, chain.fetch(&last.replanning.id)?);
+    let plans = chain.fetch(&last.plans.id)?;
+    let replanning =
+        if last.replanning == last.plans { plans.clone() } else { chain.fetch(&last.replanning.id)? };
     let (delays, check_stop) = (chain.fetch(&last.loading.id)?, chain.stop_check());
     Ok(move |folder: &Writer| {
         let last_loading = LastLoading::read(&loading, &delays)?;
