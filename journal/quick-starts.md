@@ -26,7 +26,7 @@ The core-seconds are for the full city's first loading, in a program by itself o
 |---|---|
 | **A link with nothing costs two bits.** A bitmap with counts replaces the arrays of 30 MB that times, volumes and crossings each had | With it, times and volumes took 2.08 core-s. A search reads 2 MB to learn that a link has no delay |
 | **Rows are sorted by strips of the map,** each of which fits the cache, on all cores | 0.88 core-s. We had blamed decoding, but a third of the time went on looking up each row's link as it came, in order of time |
-| **A region's replayed times are a layer of their own** | Each iteration used to copy them all |
+| **A region replays the study's own times,** through a bitmap of the links beyond it | Each region used to make them twice, and each iteration to copy them |
 | A link's marks are read by their number | A loading's forks and ways take 0.91 core-s, for 1.25 |
 | **Shared memory has its huge pages before it is filled** | 0.022 core-s for 116 MB, where it was 0.11 to 0.39 |
 | Landmarks' sweeps ask for their links ahead | A fifth of their time |

@@ -1,6 +1,6 @@
 //! How a worker's model gets the rows of earlier runs and its shelved arrays: from the agent, in shared memory.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
@@ -78,6 +78,8 @@ struct State {
     /// The names of each run's tables, and its fingerprint.
     outlines: HashMap<String, (Vec<String>, u128)>,
     views: HashMap<ViewName, Arc<View>>,
+    /// Each run and table, and whether that was for the machine's LPs.
+    asked_ahead: HashSet<(String, String, bool)>,
 }
 
 /// A run, a table, and the times that were asked for, unless it was LPs.
@@ -91,8 +93,9 @@ struct View {
 
 impl Inputs {
     pub(super) fn new(agent: OwnedFd, files: BTreeMap<String, Bytes>, tiles: Vec<TileId>) -> Self {
-        let (outlines, views) = Default::default();
-        let state = State { agent: agent.into(), simulation: None, untold: tiles, outlines, views };
+        let (outlines, views, asked_ahead) = Default::default();
+        let state =
+            State { agent: agent.into(), simulation: None, untold: tiles, outlines, views, asked_ahead };
         Self { attached: AttachedRuns::new(files), state: Mutex::new(state) }
     }
 
@@ -154,9 +157,10 @@ impl RowSource for Inputs {
     }
 
     fn ask_ahead(&self, run: &str, table: &Table, rows: Selection) {
-        if !self.attached.include(run) {
-            let (mut state, wanted) = (self.state(), rows.into());
-            let request = Request::Ahead { run: run.into(), table: table.clone(), wanted };
+        let mut state = self.state();
+        let name = (run.into(), table.name.clone(), matches!(rows, Selection::Of(_)));
+        if state.asked_ahead.insert(name) && !self.attached.include(run) {
+            let request = Request::Ahead { run: run.into(), table: table.clone(), wanted: rows.into() };
             // The next request meets the same error.
             state.tell_of_tiles().and_then(|()| state.tell(&request)).ok();
         }

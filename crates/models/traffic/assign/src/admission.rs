@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
-use std::sync::{Once, OnceLock};
+use std::sync::OnceLock;
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::ColumnKind::U32;
@@ -55,7 +55,6 @@ pub struct Admission<N> {
     replanning: EarlierRun,
     loading: EarlierRun,
     switching: Switching,
-    has_asked_ahead: Once,
     /// Only a worker with a desk needs them.
     loaded: OnceLock<(Loaded, Landmarks, Array<u32>)>,
 }
@@ -125,7 +124,6 @@ impl<N: BaseNetwork> Model for Admission<N> {
                 replanning: keys.get("plans").earlier_run()?,
                 loading: keys.get("loading").earlier_run()?,
                 switching: Switching::read(&keys, settings.seed)?,
-                has_asked_ahead: Once::new(),
                 loaded: OnceLock::new(),
             })
         })
@@ -139,7 +137,7 @@ impl<N: BaseNetwork> Model for Admission<N> {
     }
 
     fn constants(&self, lps: &LpSet) -> Tile {
-        self.has_asked_ahead.call_once(|| Plans::ask_ahead(&self.replanning, lps));
+        Plans::ask_ahead(&self.replanning, lps);
         let (desks, intersections) = (self.switching.desks, self.roads.intersections());
         let seat = |desk: u32| (desk << ModelSpec::usual_tile_bits(intersections)) % intersections;
         let open = |desk: u32| {

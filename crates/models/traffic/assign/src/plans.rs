@@ -162,6 +162,7 @@ impl Plans {
 
     pub fn read(run: &EarlierRun, origins: impl Into<LpSet>) -> Self {
         let origins = origins.into();
+        Self::ask_ahead(run, &origins);
         let long_routes = LongRoutes::of(|table, visit| run.read_of(table, &origins, visit));
         Self { timetable: Timetable::read(run, origins, &long_routes), long_routes }
     }

@@ -38,7 +38,7 @@ impl Places {
         self.0.last().map_or(0, |&[bits, before]| (before + bits.count_ones()) as usize)
     }
 
-    fn keys(&self) -> impl Iterator<Item = u32> {
+    pub fn keys(&self) -> impl Iterator<Item = u32> {
         (0..).zip(&*self.0).flat_map(|(block, &[mut bits, _]): (u32, _)| {
             std::iter::from_fn(move || {
                 let key = (bits != 0).then(|| 32 * block + bits.trailing_zeros())?;
@@ -46,6 +46,16 @@ impl Places {
                 Some(key)
             })
         })
+    }
+}
+
+impl Arrays for Places {
+    fn into_bytes(self) -> Vec<Bytes> {
+        self.0.into_bytes()
+    }
+
+    fn from_bytes(arrays: &mut dyn Iterator<Item = Bytes>) -> Self {
+        Self(Array::from_bytes(arrays))
     }
 }
 
@@ -146,12 +156,12 @@ impl<T> Default for Lists<T> {
 
 impl<T: Pod> Arrays for Lists<T> {
     fn into_bytes(self) -> Vec<Bytes> {
-        (self.places.0, self.starts, self.items).into_bytes()
+        (self.places, self.starts, self.items).into_bytes()
     }
 
     fn from_bytes(arrays: &mut dyn Iterator<Item = Bytes>) -> Self {
         let (places, starts, items) = Arrays::from_bytes(arrays);
-        Self { places: Places(places), starts, items }
+        Self { places, starts, items }
     }
 }
 
