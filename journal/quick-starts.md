@@ -38,6 +38,14 @@ These matter only between machines, and were not timed apart:
 - Whole parts come from both their holders. One used to send each to every machine.
 - Connections for rows are kept for 90 s. After 10 they had all been closed, so each run began with nearly 10,000 handshakes.
 
+## On a hundred machines
+
+With all but the region's shared times, on busier hosts, the hierarchy took 6.7 s and no worker was taken for stuck. A whole replanning took 11 to 15 s, where it had taken 13 to 16, and an admission 4 to 6.
+**So the 1.5 s from one run to the next is still missed.** Every machine still receives all the rows, and an admission still writes all plans to change a few.
+
+The last loading and the outputs took 45 s, of which the run was 20. The command writes two billion links of routes on its own eight cores. It now reads its copies of runs on all of them,
+and sums the last run's report as its parts come. That has not been timed there. To go much further, the workers would have to write the routes, and a table has no column of lists.
+
 ## Small studies
 
 A study that is too small for workers now lends its spare cores to its replannings, as a comparison [already did](spare-cores.md). `--sequential` and `verify` still use one.

@@ -67,10 +67,12 @@ pub fn write_routes(folder: &Writer, graph: &Graph, plans: &EarlierRun, census: 
 }
 
 fn routes_from(origins: Range<LpId>, graph: &Graph, plans: &EarlierRun) -> Columns {
-    let (plans, mut routes) = (Plans::read(plans, origins.clone()), ListBuilder::new(Int64Builder::new()));
+    let plans = Plans::read(plans, origins.clone());
     let trips =
         Vec::from_iter(origins.flat_map(|origin| plans.from(origin).iter().map(move |plan| (origin, plan))));
     let (walks, mut links) = (Walks::of_plans(graph, trips.iter().copied(), &plans), Vec::new());
+    let all = (0..trips.len()).map(|number| walks.route(number).len()).sum();
+    let mut routes = ListBuilder::with_capacity(Int64Builder::with_capacity(all), trips.len());
     for number in 0..trips.len() {
         links.clear();
         links.extend(walks.route(number).iter().map(|&arc| i64::from(graph.link(arc))));
