@@ -237,7 +237,8 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
         assert!(is_synced(&calls[..named], draft), "the contents of {file}");
         assert!(is_synced(&calls[named..], &format!("/{folder}>")), "the name of {file}");
     }
-    let removed = calls.iter().rposition(|call| call.contains("-loading\"")).unwrap();
+    let removes = |call: &str| call.contains("rmdir(") || call.contains("AT_REMOVEDIR");
+    let removed = calls.iter().rposition(|call| removes(call) && call.contains("-loading\"")).unwrap();
     for name in ["-loading>(deleted)", "/study/runs>"] {
         assert!(is_synced(&calls[removed..], name), "{name} after {}", calls[removed]);
     }
