@@ -49,3 +49,4 @@ and sums the last run's report as its parts come. That has not been timed there.
 ## Small studies
 
 A study that is too small for workers now lends its spare cores to its replannings, as a comparison [already did](spare-cores.md). `--sequential` and `verify` still use one.
+**It gains little.** In Anaheim with 140,000 trips, 9% of the processor time then left the first core, since the loadings and the one desk are nearly all of it.
