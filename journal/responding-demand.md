@@ -51,3 +51,22 @@ The rule was then tuned on 2,000 drawn fluid bottlenecks, of which half had a mi
 ## Regions
 
 A region's trips are drawn from the study's, and the delays beyond it are replayed. Induced trips would queue there unseen. So such a project is judged on the whole network, and refused at once if that is over the budget.
+
+## Departure times, which were not built
+
+The example `departures` of commit `9a0a11eb` lets 3,600 travellers choose among slots of five minutes, with fixed logit tastes, on the real loadings. All wish to arrive together, and being early or late costs 0.5 or 2 times as much as driving.
+A falling share of them is heard in order of departure, by a forecast that counts each switch more than once. The goal was 1% on one bottleneck and 3% on two routes. These are the errors against the fluid, in percent, over the later 40 of 80 iterations and 3 to 5 seeds.
+
+| case | travellers know | logsum | cost | wait |
+|---|---|---|---|---|
+| One bottleneck, at a scale of 600 s | The loading's link times | 1.5 | 0.6 | 10.7 |
+| | Exact times, 30 s apart | 0.7 | 0.6 | 4.1 |
+| At 300 s | The loading's | 2.5 | 2.0 | 10.0 |
+| | Exact | 0.4 | 0.6 | 1.7 |
+| The same, with the queue back at the origin, whose waits are kept exactly | The loading's | 0.4 | 0.6 | 1.9 |
+| Two routes, at 300 s | The loading's | 4.5 | 4.1 | 16.3 |
+| | Exact | 0.4 | 0.7 | 2.1 |
+
+The rule settles, in 20 iterations at 300 s, and the optimal toll cuts the wait from 403 s to 2 s. But it misses the goal, and the cause is the link times: a loading keeps them five minutes apart.
+That does for routes, which compare two queues at one moment. A choice of time hangs on the queue's slope, and it seems that travellers crowd into a peak which the bins have rounded off.
+So departure times first need finer times for the links that have queues. Deriving the wished arrivals from observed departures, many desks, and real networks were not tried.
