@@ -6,8 +6,8 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Response,
-    Strain, Stretch, StretchAccount,
+    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Jams, Loading, Replanning,
+    Response, Strain, Stretch,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -17,7 +17,6 @@ fn main() -> ExitCode {
     tidewarp::Models::default()
         .with::<tidewarp_phold::Phold>()
         // The runs of a study come first, since the plain models would take their scenarios too.
-        .with::<StretchAccount>()
         .with::<Stretch<City>>()
         .with::<Stretch<Imported>>()
         .with::<FirstPlans<City>>()
@@ -26,6 +25,8 @@ fn main() -> ExitCode {
         .with::<Contraction<Imported>>()
         .with::<Cordon<City>>()
         .with::<Cordon<Imported>>()
+        .with::<Jams<City>>()
+        .with::<Jams<Imported>>()
         .with::<Strain<City>>()
         .with::<Strain<Imported>>()
         .with::<Replanning<City>>()

@@ -7,6 +7,7 @@ mod calibrating;
 mod closures;
 mod cluster;
 mod comparing;
+mod corridors;
 mod counts;
 mod critical_path;
 mod damaged_files;
@@ -59,6 +60,8 @@ mod signal_lanes;
 mod skims;
 mod split;
 mod stated_counts;
+#[path = "../../../cluster/register/tests/processes/stopped.rs"]
+mod stopped;
 mod stopping;
 mod studies;
 mod studies_on_clusters;

@@ -1,5 +1,6 @@
 //! The requests that a client makes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,8 +8,8 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{
-    AgentStatus, Cancellation, Declaration, ForeignRun, INCOMPLETE_HEADER, Overview, PartsKept, Resumption,
-    RunStatus, SettingsPatch, Submission, TimelineRow, Trace,
+    AgentStatus, Cancellation, ClusterStatus, Declaration, ForeignRun, INCOMPLETE_HEADER, Overview,
+    PartsKept, Resumption, RunStatus, SettingsPatch, Submission, TimelineRow, Trace,
 };
 use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
@@ -20,6 +21,9 @@ use crate::{Agents, Error};
 
 /// How long an agent holds a request for a newer manifest. Short, since it delays noticing a frozen agent.
 const LONG_POLL: Duration = Duration::from_millis(500);
+/// With many runs it is longer, so that they make no more requests than a few would.
+const LONG_POLL_FOR_EACH: Duration = Duration::from_millis(15);
+const LONGEST_POLL: Duration = Duration::from_secs(5);
 /// For what is only watched, and can be asked for again later.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
 const COMMAND_NEEDS: Duration = Duration::from_secs(1);
@@ -69,6 +73,19 @@ impl Agents {
         Ok(agent)
     }
 
+    pub async fn status(&self) -> Result<ClusterStatus, Error> {
+        from_json(&self.ask(&Question::get("/cluster".into()), self.patience()).await?)
+    }
+
+    /// Declares machines gone for good. It returns once a power cut cannot undo that.
+    pub async fn retire(&self, machines: &[String]) -> Result<(), Error> {
+        self.check_none_answers(machines).await?;
+        for some in machines.chunks(Declaration::MOST_GUESTS) {
+            self.ask(&declaration("/retire", some)?, self.patience()).await?;
+        }
+        Ok(())
+    }
+
     /// A client may reach hosts that the agent which it asks is cut off from.
     async fn check_none_answers(&self, names: &[String]) -> Result<(), Error> {
         let hosts = self.agent().await?.hosts;
@@ -83,6 +100,16 @@ impl Agents {
         });
         futures_util::future::try_join_all(checks).await.map(drop)
     }
+}
+
+fn declaration(path: &str, dead: &[String]) -> Result<Question<'static>, Error> {
+    let body = serde_json::to_vec(&Declaration { dead: dead.into() }).map_err(Error::local)?;
+    Ok(Question {
+        method: Method::POST,
+        body: Some(("application/json", body.into())),
+        needs: COMMAND_NEEDS + Declaration::TIME_TO_ANSWER,
+        ..Question::get(path.into())
+    })
 }
 
 /// One run on one cluster.
@@ -102,6 +129,7 @@ impl Run {
         lineage: Lineage,
     ) -> Result<(), Error> {
         let body = SUBMISSION.encode(&Submission { scenario: scenario.clone(), settings: settings.clone() });
+        let _turn = self.agents.turn_to_submit().await;
         self.command(
             Method::PUT,
             &format!("?lineage={lineage}&default_copies={leaves_copies}"),
@@ -120,15 +148,7 @@ impl Run {
     ) -> Result<(), Error> {
         if !dead.is_empty() {
             self.agents.check_none_answers(dead).await?;
-            let body = serde_json::to_vec(&Declaration { dead: dead.into() }).map_err(Error::local)?;
-            let body = Some(("application/json", body.into()));
-            let question = Question {
-                method: Method::POST,
-                body,
-                needs: COMMAND_NEEDS + Declaration::TIME_TO_ANSWER,
-                ..Question::get("/dead".into())
-            };
-            self.ask_if_known(&question).await?;
+            self.ask_if_known(&declaration("/dead", dead)?).await?;
         }
         self.post("/resume", &Resumption { settings: Some(settings), recompute, dead: dead.into() }).await
     }
@@ -175,11 +195,15 @@ impl Run {
 
     /// Waits until another manifest is published, or the run no longer runs.
     pub async fn manifest_after(&self, seen: CheckpointId) -> Result<Manifest, Error> {
-        let path = format!("/manifest?after={seen}&wait_ms={}", LONG_POLL.as_millis());
-        let question = Question { needs: LONG_POLL, ..self.get(&path) };
+        let watchers = self.agents.count_watcher();
         loop {
+            let needs =
+                (LONG_POLL_FOR_EACH * Arc::strong_count(&watchers) as u32).clamp(LONG_POLL, LONGEST_POLL);
+            let path = format!("/manifest?after={seen}&wait_ms={}", needs.as_millis());
+            let question = Question { needs, ..self.get(&path) };
             let answer = self.agents.ask(&question, self.agents.patience()).await?;
             if !answer.is_empty() {
+                self.agents.note_progress();
                 return self.read_manifest(&answer);
             }
         }
@@ -251,7 +275,7 @@ impl Run {
     ) -> Result<(), Error> {
         let question =
             Question { method, body: Some((content_type, body)), needs: COMMAND_NEEDS, ..self.get(path) };
-        self.agents.ask(&question, self.agents.patience()).await.map(drop)
+        self.agents.ask(&question, self.agents.patience()).await.map(|_| self.agents.note_progress())
     }
 
     fn read_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {

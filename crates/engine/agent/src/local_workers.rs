@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, EpochId, Parcel, PieceId};
-use tidewarp_messages::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
+use tidewarp_checkpoint::{Address, EpochId, Parcel, PieceId, Priority};
+use tidewarp_messages::timing::{ARRIVAL_NEWS, LOADING_WORTH_KEEPING, TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{Blocks, Poll, Post, Runs, ToAgent, Tree, Work};
 use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
@@ -18,7 +18,8 @@ use crate::outbox::Outbox;
 use crate::task::Task;
 
 pub struct LocalWorkers {
-    epoch: EpochId,
+    /// That which they were started in, and are known by.
+    pub epoch: EpochId,
     work: Arc<Work>,
     machines: Vec<(Address, u32)>,
     workers: Range<WorkerId>,
@@ -40,6 +41,10 @@ pub struct LocalWorkers {
     /// Whose handler each silent worker was last seen in.
     handlers: BTreeMap<WorkerId, LpId>,
     stints: BTreeMap<WorkerId, Stint>,
+    /// While its worker is paused, when the coordinator was last told so.
+    paused: Option<Duration>,
+    /// Since when the run's only worker has been loading from the start, unless it has been told or has said anything else.
+    pub loading_since: Option<Duration>,
     pub has_lost_one: bool,
     pub has_stuck_one: bool,
 }
@@ -103,6 +108,8 @@ impl LocalWorkers {
             excuses: Excuses::default(),
             handlers: BTreeMap::new(),
             stints: BTreeMap::new(),
+            paused: None,
+            loading_since: None,
             has_lost_one: false,
             has_stuck_one: false,
         }
@@ -110,6 +117,65 @@ impl LocalWorkers {
 
     pub fn workers(&self) -> usize {
         self.workers.len()
+    }
+
+    /// `None` on a machine that only keeps the run's copies.
+    pub fn priority(&self) -> Option<Priority> {
+        (!self.workers.is_empty()).then_some(self.work.settings.priority)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.paused.is_some()
+    }
+
+    /// Keeps a run's only worker paused while it is building its tiles beside a run of a higher priority, and then gives it
+    /// its whole time again. Says whether the coordinator is due to hear that this is no stall.
+    pub fn pause_below(&mut self, highest: Option<Priority>, now: Duration, outbox: &mut Outbox) -> bool {
+        let is_building = self.ready.is_some() && !self.silent.is_empty();
+        let is_paused = is_building
+            && self.priority() < highest
+            && self.work.workers_per_machine.iter().sum::<u32>() == 1;
+        if is_paused || self.is_paused() {
+            outbox.push(AgentOutput::PauseWorkers { epoch: self.epoch, is_paused });
+            self.vigil = None;
+            if is_building {
+                self.await_answers(now, TIMEOUTS_FOR_LOADING * self.work.settings.worker_timeout);
+            }
+        }
+        let is_due = is_paused && self.paused.is_none_or(|told| now >= told + ARRIVAL_NEWS);
+        self.paused = if is_due { Some(now) } else { self.paused.filter(|_| is_paused) };
+        is_due
+    }
+
+    /// Of all the epoch's workers, wherever they are.
+    pub fn are_on_one_machine(&self) -> bool {
+        self.machines.iter().filter(|&&(_, workers)| workers > 0).count() == 1
+    }
+
+    /// Nothing that a lone worker has done so far depends on its epoch, and some models do nearly all their work as they load.
+    pub fn can_outlive_epoch(&self, now: Duration) -> bool {
+        self.loading_since.is_some_and(|then| now >= then + LOADING_WORTH_KEEPING)
+            && !self.has_lost_one
+            && !self.has_stuck_one
+    }
+
+    /// Whether they are just those that an epoch with this work would start here.
+    pub fn can_do(&self, work: &Work, rank: usize) -> bool {
+        let own = &*self.work;
+        is_plain(work)
+            && work.workers_per_machine[rank] == 1
+            && (work.scenario, work.model_version, work.gvt) == (own.scenario, own.model_version, own.gvt)
+            && (&work.settings, &work.owners) == (&own.settings, &own.owners)
+    }
+
+    /// For an epoch that takes them over, and has yet to be told that they are ready.
+    pub fn repeat_readiness(&mut self) {
+        self.ready = Some(self.workers.clone().filter(|it| !self.silent.contains(it)).collect());
+    }
+
+    pub fn stop(self, outbox: &mut Outbox) {
+        let has_failed = self.has_lost_one || self.has_stuck_one || self.is_paused();
+        outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed });
     }
 
     pub fn note_on_disk(&mut self, piece: PieceId, outbox: &mut Outbox) {
@@ -172,6 +238,7 @@ impl LocalWorkers {
             outbox.push(AgentOutput::StartWorker(assignment.into(), scenario.clone()));
         }
         self.scenario = ScenarioStep::HandedOver;
+        self.loading_since = is_plain(&self.work).then_some(now);
         self.await_answers(now, TIMEOUTS_FOR_LOADING * settings.worker_timeout);
     }
 
@@ -300,4 +367,9 @@ impl LocalWorkers {
         self.stints.clear();
         (self.silent, self.asked_at, self.deadline) = (self.workers.clone().collect(), now, now + timeout);
     }
+}
+
+/// Whether it is for one worker, and from the model's start.
+fn is_plain(work: &Work) -> bool {
+    work.sources.is_empty() && work.workers_per_machine.iter().sum::<u32>() == 1
 }

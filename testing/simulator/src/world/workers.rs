@@ -19,7 +19,7 @@ use super::network::open;
 use super::relays::RelayId;
 use super::{Event, World};
 use crate::streams::Streams;
-use crate::{Hop, Mark};
+use crate::{FIRST_SEED_OF_SMALL_RUNS, Hop, Mark};
 
 /// Never used twice.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,6 +44,8 @@ pub struct WorkerProcess {
     pub id: WorkerId,
     pub paused_until: Duration,
     pub starved_until: Duration,
+    /// By its own agent.
+    pub is_frozen: bool,
     pub relay: RelayId,
     agent: Life,
     inbox: Vec<(WorkerId, Vec<u8>)>,
@@ -76,7 +78,9 @@ impl WorkerProcess {
         let still_to_come = self.clock.now.saturating_sub(now);
         Usage {
             cpu: self.clock.busy_in_all.saturating_sub(still_to_come),
-            is_asleep: still_to_come.is_zero() && now >= self.paused_until.max(self.starved_until),
+            is_asleep: still_to_come.is_zero()
+                && !self.is_frozen
+                && now >= self.paused_until.max(self.starved_until),
             ..Usage::default()
         }
     }
@@ -199,6 +203,10 @@ impl World<'_> {
             busy: Duration::ZERO,
             busy_in_all: Duration::ZERO,
         };
+        let slowly = self.plan.seed >= FIRST_SEED_OF_SMALL_RUNS && self.plan.settings.workers == Some(1);
+        let loading =
+            self.script.time_to_load() + if slowly { self.rng.millis(0..8000) } else { Duration::ZERO };
+        clock.spend(loading);
         let worker = Worker::new(assignment, &self.catalog, &mut clock).expect("a worker loads");
         machine.workers.insert((epoch, id), pid);
         self.workers.processes.push(WorkerProcess {
@@ -208,6 +216,7 @@ impl World<'_> {
             id,
             paused_until: Duration::ZERO,
             starved_until: machine.starved_until,
+            is_frozen: false,
             relay,
             agent,
             inbox: Vec::new(),
@@ -226,6 +235,15 @@ impl World<'_> {
             self.notify(pid, AgentInput::Notice { epoch, worker, notice: Notice::OutOfMemory });
             self.kill_worker(pid);
         }
+    }
+
+    pub(super) fn pause_workers(&mut self, machine: MachineId, epoch: EpochId, is_paused: bool) {
+        if is_paused {
+            self.check_pause(machine, epoch);
+        }
+        self.workers_on(machine, Some(epoch))
+            .into_iter()
+            .for_each(|pid| self.workers[pid].is_frozen = is_paused);
     }
 
     fn is_beside_another_run(&self, pid: Pid) -> bool {

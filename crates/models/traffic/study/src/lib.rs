@@ -4,8 +4,10 @@
 //! Each is a [`Chain`] of runs. None keeps a state of its own to resume from: it is gone through again from
 //! its start, and the chain answers at once for the runs that have finished.
 
+mod agenda;
 mod appraisal;
 mod branch;
+mod by_seed;
 mod calibration;
 mod capacities;
 mod cases;
@@ -17,6 +19,7 @@ mod day;
 mod demand;
 mod earlier_work;
 mod extension;
+mod feedback;
 mod guessed_units;
 mod last_loadings;
 mod lender;
@@ -25,11 +28,13 @@ mod mending;
 mod names;
 mod outputs;
 mod own_scenario;
+mod pace;
 mod page;
 mod project;
 mod ranking;
 mod recount;
 mod regions;
+mod rounds;
 mod runner;
 mod sample_doubt;
 mod sampled_queues;
@@ -53,6 +58,7 @@ pub use comparison::{Comparison, ComparisonRecord};
 pub use counts::{Counts, CountsFile};
 pub use day::{Day, UsualDay};
 pub use demand::{Demand, OwnTrips};
+pub use feedback::{Feedback, FeedbackWishes};
 pub use lender::Lender;
 pub use names::roads_of;
 pub use project::Project;

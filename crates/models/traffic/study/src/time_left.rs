@@ -4,12 +4,14 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use tidewarp::Outlook;
-use tidewarp_assign::{LEVEL_SHARE, Trend};
+use tidewarp_assign::{Iteration, LEVEL_SHARE, Trend, levels_left};
 
 /// The trend is taken over so many iterations, since a gap swings as it falls.
 const RECENT: usize = 4;
 /// A gap falls about as a power of the iteration's number. It is taken to be this one, and less so the longer the study is.
 const USUAL_POWER: f64 = 2.0;
+/// An iteration of only the trips near jams, in those of all.
+const ROUND_JAMS: f64 = 0.5;
 /// The last loading and the outputs, in iterations.
 pub const ENDING: f64 = 0.5;
 /// What is allowed for them before a deadline; and for syncing their files, a share of the time so far, up to a limit.
@@ -29,7 +31,7 @@ impl Pace {
         Self { first_began: Instant::now(), began: Instant::now(), usual: None, timed: 0 }
     }
 
-    /// One that an earlier command had begun says nothing of the pace.
+    /// One that an earlier command had begun says nothing of the pace, and nor does one of only some trips.
     pub fn end_iteration(&mut self, is_own: bool) {
         let took = std::mem::replace(&mut self.began, Instant::now()).elapsed();
         if is_own {
@@ -50,33 +52,43 @@ impl Pace {
     }
 }
 
-/// Counts a known number of steps that take about as long as each other, and shows how far they have come.
+/// Counts steps that take about as long as each other, and shows how far they have come.
 pub struct Countdown {
     noun: &'static str,
-    all: usize,
-    /// Those that are done, and how many of them this command has carried out.
-    done: Mutex<[usize; 2]>,
+    /// All that are known of, those that are done, and how many of them this command has carried out.
+    counts: Mutex<[usize; 3]>,
     began: Instant,
 }
 
 impl Countdown {
-    pub fn new(noun: &'static str, done: usize, all: usize) -> Self {
-        Outlook { stage: format!("{done} of {all} {noun}"), ..Outlook::default() }.show();
-        Self { noun, all, done: Mutex::new([done, 0]), began: Instant::now() }
+    pub fn new(noun: &'static str) -> Self {
+        Self { noun, counts: Mutex::default(), began: Instant::now() }
+    }
+
+    pub fn set_all(&self, steps: usize) {
+        let [all, done, _] = &mut *self.counts.lock().expect("nothing panics while holding the lock");
+        if std::mem::replace(all, steps) != steps && *done == 0 {
+            Outlook { stage: format!("0 of {all} {}", self.noun), ..Outlook::default() }.show();
+        }
     }
 
     pub fn count(&self, is_own: bool, gap: String) {
-        let [done, own] = &mut *self.done.lock().expect("nothing panics while holding the lock");
+        let [all, done, own] = &mut *self.counts.lock().expect("nothing panics while holding the lock");
         (*done, *own) = (*done + 1, *own + usize::from(is_own));
-        let left = (self.began.elapsed() * self.all.saturating_sub(*done) as u32).checked_div(*own as u32);
-        let (stage, end) =
-            (format!("{done} of {} {}", self.all, self.noun), left.map(|left| Instant::now() + left));
+        let left = (self.began.elapsed() * all.saturating_sub(*done) as u32).checked_div(*own as u32);
+        let (stage, end) = (format!("{done} of {all} {}", self.noun), left.map(|left| Instant::now() + left));
         Outlook { stage, figures: vec![("gap", gap)], end }.show();
     }
 }
 
 /// For a study that goes on. The margin of its hours is taken to fall as a gap usually does.
-pub fn iterations_left(trend: &Trend, goal: f64, most: usize) -> f64 {
+pub fn iterations_left(history: &[Iteration], goal: f64, most: usize) -> f64 {
+    if let Some(last) = history.last().filter(|last| goal > 0.0 && !last.is_of_the_real_network()) {
+        // The gaps on the way out of gridlock tell nothing of its end.
+        let levels = levels_left(last).min(most - history.len() - 1) as f64;
+        return levels * if last.drove_all() { 1.0 } else { ROUND_JAMS } + 1.0;
+    }
+    let (trend, most) = (Trend::of(history), most - history.iter().filter(|it| !it.drove_all()).count());
     let done = trend.gaps().len() as f64;
     let for_hours =
         trend.margin_share().map_or(0.0, |share| done * (share / LEVEL_SHARE).powf(1.0 / USUAL_POWER));
