@@ -135,6 +135,23 @@ def test_trips_that_both_cases_have_leave_at_the_same_moments_and_zones_add_up()
     assert (zones["existing_hours"] + zones["new_hours"]).sum() == pytest.approx(found.surplus_hours.mean, abs=0.01)
 
 
+def test_shifts_of_one_trip_are_kept_and_a_base_table_cancels_fractions():
+    def pairs(name, volumes):
+        ends = ["farm,join", "farm,work", "home,join", "home,work", "work,home"]
+        return write(name, "o_zone_id,d_zone_id,volume\n" + "".join(f"{pair},{volume}\n" for pair, volume in zip(ends, volumes, strict=False)))
+
+    study = study_of([(0.2, 1500)], Path(pairs("base.csv", [20.4, 10.4, 20.4, 1000])).read_text())
+    for name, volumes, base, changes, doubts in [
+        ("shifted", [19.4, 11.4, 19.4, 1001], None, (2, 2), ["--base-demand"]),
+        ("pivoted", [23.1, 10.4, 20.4, 1000], "base.csv", (3, 0), []),
+        ("calibrated", [20.4, 10.4, 20.4, 945], pairs("model.csv", [20.4, 10.4, 20.4, 1050]), (0, 100), []),
+        ("wayless", [20.4, 10.4, 20.4, 1000, 30], "base.csv", (0, 0), ["30 trips of own.csv have no way"]),
+    ]:
+        found = tidewarp.compare(study, scaled(1.5), name, project_demand=pairs("own.csv", volumes), base_demand=base, iterations=1, **QUICK)
+        assert (found.summary["demand"]["added"], found.summary["demand"]["dropped"]) == changes
+        assert [doubt for doubt in ["--base-demand", "30 trips of own.csv have no way"] if doubt in str(found.warnings)] == doubts
+
+
 def test_the_studys_own_table_changes_nothing(town):
     study = tidewarp.assign(town, "study", skim_minutes=0, sequential=True, progress=False)
     options = {"iterations": 2, **QUICK}
@@ -192,6 +209,7 @@ def test_doubtful_demand_is_refused():
         ({"project_demand": "missing.csv"}, "missing.csv"),
         ({"project_demand": write("stray.csv", table(2100) + "home,moon,5\n")}, "stray.csv:3.*moon"),
         ({"project_demand": write("few.csv", table(100))}, "all the project's trips"),
+        ({"project_demand": write("early.csv", "o,d,time_period,volume\nhome,work,0630_0700,300\nhome,work,0700_0800,1700\n")}, "300 of its trips leave"),
         ({"project_demand": write("trucks.csv", "o_zone_id,d_zone_id,car,truck\nhome,work,2000,100\n")}, "truck"),
     ]:
         with pytest.raises(tidewarp.BadInput, match=complaint):

@@ -71,6 +71,7 @@ class VerdictOptions(UnattendedOptions, total=False):
     sample_only: bool
     iterations: int
     keep_iterations: bool
+    base_demand: StrPath
     elasticity: float
     elastic_minutes: int
 

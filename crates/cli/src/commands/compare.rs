@@ -43,7 +43,8 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     };
     let mut project = Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?;
     if let Some(path) = &options.project_demand {
-        let own = OwnTrips::read(path, &mut project, &terms, &scenario).map_err(Exit::BadInput.mark())?;
+        let own = OwnTrips::read(path, options.terms.base_demand.as_deref(), &mut project, &terms, &scenario)
+            .map_err(Exit::BadInput.mark())?;
         terms.demand = Demand::Given(vec![own.into()]);
     }
     terms.check_demand().map_err(Exit::BadInput.mark())?;

@@ -95,7 +95,14 @@ fn read_demands(
         );
     }
     let read = |(place, file): (usize, &str)| {
-        Ok(OwnTrips::read(file.as_ref(), &mut projects[place], terms, scenario)?.into())
+        Ok(OwnTrips::read(
+            file.as_ref(),
+            options.terms.base_demand.as_deref(),
+            &mut projects[place],
+            terms,
+            scenario,
+        )?
+        .into())
     };
     files.into_iter().map(read).collect::<anyhow::Result<_>>().map(Demand::Given)
 }

@@ -37,6 +37,12 @@ impl Profile {
         self.0.iter().map(|&(part, _)| part)
     }
 
+    pub fn shares(&self) -> impl Iterator<Item = (Period, f64)> {
+        self.0.iter().scan(0, |before, &(part, so_far)| {
+            Some((part, (so_far - std::mem::replace(before, so_far)) as f64 / u64::MAX as f64))
+        })
+    }
+
     /// The part in which a trip leaves. Trips with consecutive numbers, such as a pair's, follow the weights closely.
     pub fn part_of(&self, trip: u64) -> Period {
         let draw = trip.wrapping_mul(GOLDEN_STEP);

@@ -64,11 +64,21 @@ impl Cell {
     }
 }
 
-/// What of a cell's trips depends on the cells before it.
+/// What makes a cell's whole trips depend on the cells before it.
 #[derive(Clone, Copy)]
 pub struct Rounding {
-    pub of_volumes: bool,
-    pub of_periods: bool,
+    pub has_fractions: bool,
+    /// Whether all trips are dealt out to the parts of the same profile.
+    pub has_one_profile: bool,
+}
+
+/// A cell's trips in one part of its profile.
+#[derive(Clone, Copy)]
+pub struct Volume {
+    pub class: ClassId,
+    pub zones: [u32; 2],
+    pub period: Period,
+    pub trips: f64,
 }
 
 /// The sum of any number of tables, under the names that they give their zones.
@@ -156,10 +166,30 @@ impl OdTable {
     }
 
     pub fn rounding(&self) -> Rounding {
+        let driven = || self.cells.iter().filter(|cell| cell.group.class.is_some());
+        let profiles = BTreeSet::from_iter(driven().map(|cell| cell.group.profile));
+        let profiles =
+            BTreeSet::from_iter(profiles.into_iter().map(|number| &self.profiles[number as usize]));
         Rounding {
-            of_volumes: self.cells.iter().any(|cell| !cell.parts.is_multiple_of(PARTS)),
-            of_periods: self.profiles.iter().any(|profile| profile.parts().count() > 1),
+            has_fractions: driven().any(|cell| !cell.parts.is_multiple_of(PARTS)),
+            has_one_profile: profiles.len() == 1,
         }
+    }
+
+    /// Those that are driven from one known zone to another, by their positions. The nodes that it names are added to the zones.
+    pub fn volumes(&self, zones: &mut Vec<Zone>, roads: &Roads) -> Vec<Volume> {
+        let positions = self.locate(zones, roads);
+        let of_cell = |&Cell { group, ends, parts }: &Cell| {
+            let (class, zones) = (group.class?, [positions[ends[0] as usize]?, positions[ends[1] as usize]?]);
+            let volume = move |(period, share)| Volume {
+                class,
+                zones,
+                period,
+                trips: share * parts as f64 / PARTS as f64,
+            };
+            (zones[0] != zones[1]).then(|| self.profiles[group.profile as usize].shares().map(volume))
+        };
+        self.cells.iter().filter_map(of_cell).flatten().collect()
     }
 
     /// The times in which vehicles leave.

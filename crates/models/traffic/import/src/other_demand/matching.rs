@@ -9,10 +9,9 @@ use tidewarp_traffic::rules::ClassId;
 
 use super::{AddedTrips, DroppedTrip, TripChanges};
 use crate::demand::Period;
-use crate::od_table::Rounding;
 
 /// Where a table's periods overlap, a trip's own is looked for among so many.
-const MOST_OVERLAPS: usize = 256;
+pub const MOST_OVERLAPS: usize = 256;
 
 /// A profile gives a pair's trips to its parts to within so many.
 const MOST_BY_CHANCE: isize = 2;
@@ -26,6 +25,7 @@ pub struct Known {
     /// Under some seed.
     pub depart: u32,
     pub trip: DroppedTrip,
+    pub destination: LpId,
 }
 
 /// A trip of the table.
@@ -53,8 +53,8 @@ pub fn holds(outer: Period, inner: Period) -> bool {
     (outer.start..=outer.start + outer.length).contains(&(inner.start + inner.length / 2))
 }
 
-/// Differences that rounding explains are none.
-pub fn changes(known: Vec<Known>, mut wanted: Vec<Wanted>, rounding: Rounding) -> TripChanges {
+/// If one profile has dealt out all the wanted trips, the part that each got is chance, and only the parts' totals count.
+pub fn changes(known: Vec<Known>, mut wanted: Vec<Wanted>, has_one_profile: bool) -> TripChanges {
     let key_of = |it: &Wanted| (it.class, it.zones, Some(it.period));
     wanted.par_sort_by_key(key_of);
     let of_classes = BTreeSet::from_iter(wanted.iter().map(|it| (it.class, it.period)));
@@ -84,7 +84,9 @@ pub fn changes(known: Vec<Known>, mut wanted: Vec<Wanted>, rounding: Rounding) -
         more: wanted.len() as isize - known.len() as isize,
     });
     let mut cells = Vec::from_iter(cells.filter(|cell| cell.more != 0));
-    cancel_rounding(&mut cells, rounding);
+    if has_one_profile {
+        undo_moves(&mut cells);
+    }
 
     let mut of_classes = HashMap::<ClassId, Vec<Known>>::new();
     known.iter().for_each(|&(_, it)| of_classes.entry(it.class).or_default().push(it));
@@ -119,10 +121,10 @@ pub fn changes(known: Vec<Known>, mut wanted: Vec<Wanted>, rounding: Rounding) -
     TripChanges { dropped, added: added.collect() }
 }
 
-/// A table is rounded along its cells, so a change in one moves trips between many later ones: between a pair's periods, and
-/// from one pair to the next. Those moves are undone, but for as many as give each period the table's total.
-fn cancel_rounding(cells: &mut [Cell], Rounding { of_volumes, of_periods }: Rounding) {
-    let (mut moves, mut first, mut odd) = (Vec::new(), 0, None::<(usize, isize)>);
+/// A profile deals trips out by their running number, so a change in one cell moves many a later pair's trips between its parts.
+/// Those moves are undone, but for as many as give each part the table's total.
+fn undo_moves(cells: &mut [Cell]) {
+    let (mut moves, mut first) = (Vec::new(), 0);
     for pair in cells.chunk_by(|one, next| (one.key.0, one.key.1) == (next.key.0, next.key.1)) {
         let units = |sign: isize| {
             let small = (first..)
@@ -130,17 +132,7 @@ fn cancel_rounding(cells: &mut [Cell], Rounding { of_volumes, of_periods }: Roun
                 .filter(move |(_, cell)| (1..=MOST_BY_CHANCE).contains(&(sign * cell.more)));
             small.flat_map(|(place, cell)| std::iter::repeat_n(place, cell.more.unsigned_abs()))
         };
-        let count = if of_volumes || of_periods { units(-1).count().min(units(1).count()) } else { 0 };
-        moves.extend(units(-1).zip(units(1)).take(count));
-        let more = pair.iter().map(|cell| cell.more).sum::<isize>();
-        if let Some(place) = units(more.signum()).nth(count).filter(|_| of_volumes && more.abs() == 1) {
-            match odd.take() {
-                Some((other, sign)) if sign == -more && cells[other].key.0 == pair[0].key.0 => {
-                    moves.push(if more > 0 { (other, place) } else { (place, other) });
-                }
-                _ => odd = Some((place, more)),
-            }
-        }
+        moves.extend(units(-1).zip(units(1)));
         first += pair.len();
     }
 
@@ -170,40 +162,74 @@ fn evenly<T>(items: &[T], count: usize, draw: u64) -> impl Iterator<Item = &T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::od_table::{Volume, Zone};
+    use crate::other_demand::pivot::pivoted;
     use crate::profile::Profile;
 
-    /// Each trip's cell and period, as an import gives them.
-    fn trips(volumes: &[f64], weights: &[f64]) -> Vec<(u32, Period)> {
+    /// The trips of a row of cells, as an import gives them.
+    fn trips(volumes: &[f64], weights: &[f64]) -> Vec<Wanted> {
         let profile = Profile::new(Period::MORNING, weights).unwrap();
         let totals = volumes
             .iter()
             .scan(0.5, |total, volume| Some((std::mem::replace(total, *total + volume), *total)));
         let numbers =
-            totals.zip(0..).flat_map(|((from, to), cell)| (from as u64..to as u64).map(move |it| (cell, it)));
-        numbers.map(|(cell, number)| (cell, profile.part_of(number))).collect()
+            totals.zip(1..).flat_map(|((from, to), cell)| (from as u64..to as u64).map(move |it| (cell, it)));
+        let want = |(cell, number)| Wanted {
+            class: 0,
+            zones: [0, cell],
+            period: profile.part_of(number),
+            ends: [0, cell],
+        };
+        numbers.map(want).collect()
     }
 
-    /// The trips that are dropped and added, when a cell gains 20.4 and the profile changes.
-    fn counts(weights: [&[f64]; 2], rounding: Rounding) -> [u32; 2] {
-        let mut volumes = Vec::from_iter((0..2000).map(|cell| (mix(cell) % 250) as f64 / 100.0));
-        let known = trips(&volumes, weights[0]).into_iter().zip(0..).map(|((cell, period), trip)| {
-            let (depart, trip) = (period.start + trip, DroppedTrip { origin: 0, trip });
-            Known { class: 0, zones: [0, cell], period, depart, trip }
-        });
-        volumes[3] += 20.4;
-        let want = |(cell, period)| Wanted { class: 0, zones: [0, cell], period, ends: [0, cell] };
-        let wanted = trips(&volumes, weights[1]).into_iter().map(want).collect();
-        let TripChanges { dropped, added } = changes(known.collect(), wanted, rounding);
+    fn known(volumes: &[f64], weights: &[f64]) -> Vec<Known> {
+        let known = |(Wanted { class, zones, period, ends }, trip): (Wanted, u32)| {
+            let (depart, trip) = (period.start + 1 + trip, DroppedTrip { origin: 0, trip });
+            Known { class, zones, period, depart, trip, destination: ends[1] }
+        };
+        trips(volumes, weights).into_iter().zip(0..).map(known).collect()
+    }
+
+    /// The trips that are dropped, and those that are added.
+    fn counts(TripChanges { dropped, added }: &TripChanges) -> [u32; 2] {
         [dropped.len() as u32, added.iter().map(|it| it.trips).sum()]
     }
 
     #[test]
-    fn one_changed_cell_moves_no_trip_in_the_others_but_another_profile_does() {
-        let [exact, rounded] = [false, true].map(|is| Rounding { of_volumes: is, of_periods: is });
-        assert!(counts([&[], &[]], exact)[0] > 300);
-        assert!(matches!(counts([&[], &[]], rounded), [0..=1, 20..=21]));
-        assert!(matches!(counts([&[1.0, 3.0, 2.0]; 2], rounded), [0..=5, 20..=25]));
-        // A tenth of about 2,480 trips leave later.
-        assert!(matches!(counts([&[5.0, 5.0], &[4.0, 6.0]], rounded), [230..=260, 250..=280]));
+    fn one_changed_cell_moves_no_trip_in_time_but_another_profile_does() {
+        let before = Vec::from_iter((0..2000).map(|cell| (mix(cell) % 3) as f64));
+        let after = [&[before[0] + 20.0], &before[1..]].concat();
+        let of = |weights: [&[f64]; 2], undoes| {
+            counts(&changes(known(&before, weights[0]), trips(&after, weights[1]), undoes))
+        };
+        assert!(of([&[1.0, 3.0, 2.0]; 2], false)[0] > 300);
+        assert!(matches!(of([&[1.0, 3.0, 2.0]; 2], true), [0..=5, 20..=25]));
+        // A tenth of about 2,000 trips leave later.
+        assert!(matches!(of([&[5.0, 5.0], &[4.0, 6.0]], true), [180..=220, 200..=240]));
+    }
+
+    #[test]
+    fn small_shifts_between_neighbours_are_kept_and_with_a_base_nothing_else_changes() {
+        let before = Vec::from_iter((0..6000).map(|cell| (mix(cell) % 150) as f64 / 100.0));
+        let after = Vec::from_iter(
+            before.iter().zip([1.1, 0.9].iter().cycle()).map(|(volume, factor)| volume * factor),
+        );
+        let moved = 0.1 * before.iter().step_by(2).sum::<f64>();
+        let table = |volumes: &[f64]| {
+            let volume =
+                |(&trips, cell)| Volume { class: 0, zones: [0, cell], period: Period::MORNING, trips };
+            volumes.iter().zip(1..).map(volume).collect()
+        };
+        let zones = Vec::from_iter((0..=6000).map(|node| Zone { id: String::new(), nodes: vec![node] }));
+        let known = known(&before, &[]);
+        let pivoted = changes(known.clone(), pivoted(&known, [table(&before), table(&after)], &zones), false);
+        assert!(counts(&pivoted).iter().all(|&count| (f64::from(count) / moved - 1.0).abs() < 0.05));
+        assert!(pivoted.added.iter().all(|it| it.destination % 2 == 1));
+
+        let alone = changes(known.clone(), trips(&after, &[]), false);
+        let gained = alone.added.iter().filter(|it| it.destination % 2 == 1).map(|it| it.trips).sum::<u32>();
+        let lost = alone.dropped.iter().filter(|it| known[it.trip as usize].destination % 2 == 1).count();
+        assert!(((f64::from(gained) - lost as f64) / moved - 1.0).abs() < 0.25);
     }
 }

@@ -2,26 +2,28 @@
 //! `journal/responding-demand.md` has the reasons.
 
 mod matching;
+mod pivot;
+mod table;
 
 use std::path::Path;
 
-use clap::Parser;
 use serde::{Deserialize, Serialize};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{LpId, Scenario, Time};
-use tidewarp_traffic::rules::{Class, ClassId, Rules};
+use tidewarp_traffic::Settings;
+use tidewarp_traffic::rules::ClassId;
 
-use self::matching::{Known, Wanted};
-use crate::compiled::{Compiled, FIRST_ADDED_TRIP, FIRST_SKIPPED_TRIP};
-use crate::demand::{Period, Target, Trip};
-use crate::formats::demand_tables;
+use self::matching::{Known, Wanted, holds};
+use self::table::{Setting, Table};
+use crate::compiled::{Compiled, FIRST_ADDED_TRIP, FIRST_SKIPPED_TRIP, Unrouted};
+use crate::demand::Period;
 use crate::network::open;
-use crate::notes::{Notes, file_name};
+use crate::notes::file_name;
 use crate::od_table::Zone;
-use crate::options::Options;
 use crate::problem::{Place, Result};
 use crate::provenance::Provenance;
 use crate::roads::id_order;
+use crate::units::LATEST;
 use crate::zoning::Zoning;
 
 /// A table with so many times more or fewer trips is of another period or scale, or has only the cells that change.
@@ -80,78 +82,91 @@ pub struct OtherDemand {
     /// How each column and label was read.
     pub reading: Vec<String>,
     pub warnings: Vec<String>,
+    /// How many trips the import skipped for want of a route. They are among the added ones.
+    pub unrouted: u64,
+    /// Whether some of the changes may be those of rounding alone.
+    pub is_rounded_apart: bool,
 }
 
 impl OtherDemand {
-    /// `path` is a table, or a list of them, as for an import. The scenario has all its trips.
-    pub fn read(path: &Path, scenario: &Scenario) -> Result<Self> {
-        let (place, name) = (Place::whole(path), file_name(path));
-        let damaged =
-            |problem: &dyn ToString| place.clone().error(problem.to_string(), "import the network again");
+    /// Each path is a table, or a list of them, as for an import. With a `base`, the scenario's trips change by the difference
+    /// between the two. The scenario has all its trips.
+    pub fn read(path: &Path, base: Option<&Path>, scenario: &Scenario) -> Result<Self> {
+        let damaged = |problem: &dyn ToString| {
+            Place::whole(path).error(problem.to_string(), "import the network again")
+        };
         let root = scenario.root().map_err(|error| damaged(&error))?;
         let file = open(&root).map_err(|error| damaged(&error))?;
         let scale = Provenance::read(&root).map_err(|error| damaged(&error))?.demand_scale;
+        let Settings { start, end, .. } = Settings::read(&root).map_err(|error| damaged(&error))?;
         let (labels, zoning) = file.labels().map_err(|problem| damaged(&problem))?;
         let mut roads = file.roads().map_err(|problem| damaged(&problem))?;
         roads.name_nodes(labels.intersections.into_iter().map(|it| it.id));
         let (zones, ranks) = zones_of(&zoning);
         let mut known = known_trips(&file, &zoning, &ranks).ok_or_else(|| {
             let fix = "import the study's demand as a table of zones, or use --elasticity";
-            place.clone().error("the study's trips have no zones that this table could be matched to", fix)
+            Place::whole(path)
+                .error("the study's trips have no zones that this table could be matched to", fix)
         })?;
+        let unrouted = Vec::from_iter(file.unrouted(roads.rules.classes.len().max(1)));
 
-        let span = hull(known.iter().map(|it| it.period));
-        let mut options = Options::parse_from(["import", "gmns", "--out=.", "."]);
-        (options.path, options.period, options.demand_scale) = (path.into(), Some(span), Some(scale));
-        let (mut notes, mut rules) = (Notes::new(&[]), Rules::default());
-        let files = demand_tables::named(path.into(), &mut notes)?;
-        let table = demand_tables::read(&files, &options, &mut rules, &mut notes)?;
-        let rounding = table.rounding();
-        let ids = Vec::from_iter(zones.iter().map(|zone| zone.id.clone()));
-        let [own_classes, classes] = [&rules, &roads.rules].map(|rules| match &rules.classes[..] {
-            [] => vec![Class::named("car")],
-            classes => classes.into(),
-        });
-        let classes_known = same_classes(&own_classes, &classes, &place)?;
-        let demand = table.into_trips(zones, &roads, |place, id| {
-            place.error(
-                format!("the study has no zone `{id}`"),
-                "use the zones of the table that was imported",
-            )
-        })?;
-        let ranks = Vec::from_iter(
-            demand
-                .zoning
-                .zones
-                .iter()
-                .map(|zone| ids.partition_point(|id| id_order(id) < id_order(&zone.id)) as u32),
-        );
-        let want = |&Trip { period, journey, zones, .. }: &Trip| {
-            let Target::Node(destination) = journey.target else { return None };
-            let (class, zones) =
-                (classes_known[usize::from(journey.class)], zones?.map(|it| ranks[it as usize]));
-            let ends = [journey.origin, destination].map(|node| node as LpId);
-            (ends[0] != ends[1]).then_some(Wanted { class, zones, period, ends })
-        };
-        let wanted = Vec::from_iter(demand.trips.iter().filter_map(want));
-
-        let reading = std::mem::take(&mut notes.reading.lines);
-        let caveats = notes.finish().1;
-        let doubts = caveats.guesses.into_iter().map(|it| format!("{name} rests on a guess: {}.", it.text));
-        let unused = caveats.unused.into_iter().map(|text| format!("Not used of {name}: {text}."));
-        let (mut warnings, all, times) =
-            (Vec::from_iter(doubts.chain(unused)), known.len(), hull(wanted.iter().map(|it| it.period)));
-        known.retain(|it| classes_known.contains(&it.class) && matching::holds(times, it.period));
+        let mut setting = Setting { roads, zones, span: hull(known.iter().map(|it| it.period)), scale };
+        let Table { place, trips: mut wanted, volumes, classes, rounding, mut reading, mut warnings } =
+            setting.read(path)?;
+        check_times(&wanted, [setting.span, Period::new(start.min(LATEST)..end.min(LATEST))], &place)?;
+        let (all, times) = (known.len(), hull(volumes.iter().map(|it| it.period)));
+        let is_covered = |class, period| classes.contains(&class) && holds(times, period);
+        known.retain(|it| is_covered(it.class, it.period));
         if known.len() < all {
-            let names = Vec::from_iter(classes_known.iter().map(|&it| &*classes[usize::from(it)].name));
             warnings.push(format!(
-                "{name} has only trips of {} in {times}, so the study's {} other trips stay as they are.",
-                names.join(" and "),
+                "{} has only trips of {} in {times}, so the study's {} other trips stay as they are.",
+                file_name(path),
+                setting.names_of(&classes),
                 all - known.len()
             ));
         }
-        warnings.extend(check_total(wanted.len(), known.len(), &place)?);
-        Ok(Self { changes: matching::changes(known, wanted, rounding), reading, warnings })
+        warnings.extend(check_total(wanted.len(), known.len(), &place, "project")?);
+
+        if let Some(base) = base.map(|base| setting.read(base)).transpose()? {
+            if let Some(&lacking) = classes.iter().find(|class| !base.classes.contains(class)) {
+                let problem = format!(
+                    "it has no trips of {}, and {} has",
+                    setting.names_of(&[lacking]),
+                    file_name(path)
+                );
+                return Err(base.place.error(problem, "give both tables the same classes"));
+            }
+            let covered = base.trips.iter().filter(|it| is_covered(it.class, it.period)).count();
+            warnings.extend(base.warnings.into_iter().chain(check_total(
+                covered,
+                known.len(),
+                &base.place,
+                "base",
+            )?));
+            reading.extend(base.reading);
+            wanted = pivot::pivoted(&known, [base.volumes, volumes], &setting.zones);
+            let zones = zoning.trip_zones();
+            let of_unrouted = unrouted.iter().flat_map(
+                |&Unrouted { origin, class, period: [start, length], goals, trips }| {
+                    let (ends, period) = ([origin, goals[1]], Period { start, length });
+                    let zones =
+                        ends.map(|end| zones.only_one_at(end).map_or(u32::MAX, |zone| ranks[zone as usize]));
+                    std::iter::repeat_n(
+                        Wanted { class: class as ClassId, zones, period, ends },
+                        trips as usize,
+                    )
+                },
+            );
+            wanted.extend(of_unrouted.filter(|it| is_covered(it.class, it.period)));
+        }
+        wanted.retain(|it| it.ends[0] != it.ends[1]);
+        Ok(Self {
+            changes: matching::changes(known, wanted, rounding.has_one_profile && base.is_none()),
+            reading,
+            warnings,
+            unrouted: unrouted.iter().map(|it| u64::from(it.trips)).sum(),
+            is_rounded_apart: rounding.has_fractions && base.is_none(),
+        })
     }
 }
 
@@ -177,7 +192,14 @@ fn known_trips(file: &Compiled, zoning: &Zoning, ranks: &[u32]) -> Option<Vec<Kn
             let [from, to] = zones.of(trip, [origin, departure.route[1]]);
             let zones = from.zip(to).map(|(from, to)| [from, to].map(|zone| ranks[zone as usize]));
             let (class, trip) = (file.class_of(trip), DroppedTrip { origin, trip });
-            known.push(zones.map(|zones| Known { class, zones, period, depart, trip }));
+            known.push(zones.map(|zones| Known {
+                class,
+                zones,
+                period,
+                depart,
+                trip,
+                destination: departure.route[1],
+            }));
         });
     }
     known.into_iter().collect()
@@ -189,28 +211,30 @@ fn hull(periods: impl Iterator<Item = Period>) -> Period {
     Period { start, length: end - start }
 }
 
-/// For each of a table's classes, the network's.
-fn same_classes(own: &[Class], known: &[Class], place: &Place) -> Result<Vec<ClassId>> {
-    let find = |class: &Class| {
-        let is_same = |it: &Class| {
-            it.name.eq_ignore_ascii_case(&class.name)
-                || (own.len() + known.len() == 2 && it.kind == class.kind)
-        };
-        known.iter().position(is_same).map(|at| at as ClassId).ok_or_else(|| {
-            let names = Vec::from_iter(known.iter().map(|it| &*it.name)).join(", ");
-            let fix = format!("give each table one of its classes in a demand.toml: {names}");
-            place.clone().error(format!("the study has no class `{}`", class.name), fix)
-        })
-    };
-    own.iter().map(find).collect()
+/// A trip that a table moves out of the study's hours would pass for one that is given up. The import's own may lie there too.
+fn check_times(wanted: &[Wanted], [imported, driven]: [Period; 2], place: &Place) -> Result<()> {
+    let all = hull([imported, driven].into_iter());
+    let outside =
+        Vec::from_iter(wanted.iter().map(|it| it.period).filter(|&it| hull([all, it].into_iter()) != all));
+    if outside.is_empty() {
+        return Ok(());
+    }
+    let problem = format!(
+        "{} of its trips leave in {}, and the study drives only {driven}",
+        outside.len(),
+        hull(outside.iter().copied())
+    );
+    let fix = "leave out the periods that the study lacks; or if the project moves trips there, make the study again with `--set start=` or `--set end=`";
+    Err(place.clone().error(problem, fix))
 }
 
 /// Gives any warning.
-fn check_total(wanted: usize, known: usize, place: &Place) -> Result<Option<String>> {
+fn check_total(wanted: usize, known: usize, place: &Place, case: &str) -> Result<Option<String>> {
     let factor = wanted as f64 / known as f64;
     let figures = format!("has {wanted} trips, where the study has {known}");
-    let advice =
-        "all the project's trips, and not only those that change, for the study's period and at its scale";
+    let advice = format!(
+        "all the {case}'s trips, and not only those that change, for the study's period and at its scale"
+    );
     if !(1.0 / MOST_FACTOR..=MOST_FACTOR).contains(&factor) {
         return Err(place.clone().error(format!("it {figures}"), format!("give {advice}")));
     }

@@ -106,7 +106,13 @@ impl Demand {
 
 impl OwnTrips {
     /// The table has all the project's trips, so it takes the place of any that the project would connect.
-    pub fn read(path: &Path, project: &mut Project, terms: &Terms, scenario: &Scenario) -> Result<Self> {
+    pub fn read(
+        path: &Path,
+        base: Option<&Path>,
+        project: &mut Project,
+        terms: &Terms,
+        scenario: &Scenario,
+    ) -> Result<Self> {
         ensure!(
             Imported::accepts(scenario),
             "--project-demand needs an imported network, since a generated city has no zones; use --elasticity"
@@ -116,7 +122,9 @@ impl OwnTrips {
             "--project-demand is matched to all the study's trips, and this comparison has only a sample of them; \
              leave out --sample-only, or import the whole table"
         );
-        let OtherDemand { mut changes, reading, warnings } = OtherDemand::read(path, scenario)?;
+        let OtherDemand { mut changes, reading, warnings, unrouted, is_rounded_apart } =
+            OtherDemand::read(path, base, scenario)?;
+        let wanted = changes.added.iter().map(|it| u64::from(it.trips)).sum::<u64>();
         let (mut with_project, file) = (scenario.clone(), path.display().to_string());
         with_project.overrides.push(as_override(&project.changes)?);
         check_ways(&with_project, &mut changes).map_err(|error| match error.is::<CutOff>() {
@@ -129,12 +137,22 @@ impl OwnTrips {
         if let connected @ 1.. = own.added(true) {
             own.warnings.push(crate::verdict_words::new_trips_warning(connected));
         }
+        let (name, added, dropped) = (&own.file, own.added(false), own.changes.dropped.len());
+        if wanted - added > unrouted.saturating_sub(own.added(true)) {
+            own.warnings.push(format!(
+                "{} trips of {name} have no way even with the project, and are left out. Check that its links run both ways.",
+                wanted - added
+            ));
+        }
+        if is_rounded_apart && dropped > 0 {
+            own.warnings.push(format!(
+                "{name} has fractions of trips, which are rounded apart from the study's. So some of the {added} trips that it adds, and \
+                 of the {dropped} that it drops, are chance, which the interval does not cover. Give the base's table as --base-demand, \
+                 and only the difference is rounded."
+            ));
+        }
         reading.iter().for_each(|line| note(format_args!("read: {line}")));
-        note(format_args!(
-            "{file} adds {} trips to the study's, and drops {}",
-            own.added(false),
-            own.changes.dropped.len()
-        ));
+        note(format_args!("{file} adds {added} trips to the study's, and drops {dropped}"));
         Ok(own)
     }
 
