@@ -26,9 +26,17 @@ The usual costs come from ten iterations under each seed, and not from the study
 ## Matching a table to the study's trips
 
 An import rounds a table by its running total, and keeps only whole trips. A change of 20.4 trips in one cell then shifts the rounding of every later cell. In a row of 2,000 small cells, over 300 unrelated trips were dropped and as many added, the same ones under every seed.
-Such shifts alternate in sign, so a cell with one trip more is set against the next with one fewer. On Anaheim that change then adds 21 trips and drops none, and the study's own table changes nothing.
-A profile deals out trips by their running number, so it shifts too. With only the first rule, 2% more cars in Roanoke, or 2,652 trips, dropped 15,166. Moves between a pair's periods are now undone as well, but for as many as give each period the table's total, and 589 are dropped.
-Keeping the fractions in the import would be exact, but the file travels with every run, and earlier imports lack them.
+
+| option | what came of it |
+|---|---|
+| Set a cell with one trip more against the next with one fewer, since such shifts alternate in sign | Built first. That change on Anaheim added 21 trips and dropped none. But a change of destinations looks just the same: of two in Roanoke, a tester found only 51% and 18% simulated. Keeping each origin's and destination's total would still lose a shift that leaves those alone |
+| **Round the project's table by itself** | The default. It is right on average, but swaps trips by chance, and warns of that |
+| **Round only its difference from a base table** | `--base-demand`. Nothing else changes, and it also suits a calibrated study and an unknown scale |
+| Keep the fractions in the import | It would make that the default. Not built: the file travels with every run, and earlier imports lack them |
+
+A profile deals out trips by their running number, so it shifts too: 2% more cars in Roanoke, or 2,652 trips, dropped over 15,000. Where one profile has dealt out a whole table, a trip's part tells nothing. So moves between a pair's parts are undone, but for as many as give each part the table's total.
+
+A table must be read as the import's was. At first only the scale was noted. A list whose car pools held 3.33 persons then induced 2.5% more trips, and a calibration's own table was scaled twice.
 
 Added trips are numbered from 2,000,000,000, and the number tells the class. So the network's file stays as it is, and the base has the runs of a plain comparison.
 

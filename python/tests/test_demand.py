@@ -152,6 +152,26 @@ def test_shifts_of_one_trip_are_kept_and_a_base_table_cancels_fractions():
         assert [doubt for doubt in ["--base-demand", "30 trips of own.csv have no way"] if doubt in str(found.warnings)] == doubts
 
 
+def test_a_table_is_read_and_scaled_as_the_imports_was():
+    rows = "origin,destination,depart,trip_mode,trips\nhome,work,9,SHARED3,3330\nhome,work,10,DRIVEALONE,{}\n"
+    options = {"demand_scale": 1.08, "occupancies": {"SHARED3": 3.33}, "depart_periods": "03:00-03:30", "period": None}
+    study, own = study_of([(0.2, 1500)], rows.format(1000), **options), write("own.csv", rows.format(1100))
+
+    def changes(study, name, **more):
+        demand = tidewarp.compare(study, scaled(1.5), name, project_demand=own, iterations=1, **more, **QUICK).summary["demand"]
+        return demand["added"], demand["dropped"]
+
+    assert changes(study, "out") == (108, 0)
+
+    # An earlier release noted no scale.
+    lines = Path("roads/scenario.toml").read_text().splitlines(keepends=True)
+    write("roads/earlier.toml", "".join(line for line in lines if not line.startswith(("#   read:", "demand_scale"))))
+    earlier = tidewarp.assign("roads/earlier.toml", "earlier", iterations=1, skim_minutes=0, sequential=True, progress=False)
+    with pytest.raises(tidewarp.BadInput, match="--base-demand"):
+        changes(earlier, "refused")
+    assert changes(earlier, "pivoted", base_demand="files/demand.csv") == (108, 0)
+
+
 def test_the_studys_own_table_changes_nothing(town):
     study = tidewarp.assign(town, "study", skim_minutes=0, sequential=True, progress=False)
     options = {"iterations": 2, **QUICK}

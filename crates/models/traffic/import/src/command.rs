@@ -94,6 +94,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
         sample,
         copies: (10.0 * copies).round().max(10.0) / 10.0,
         demand_scale: options.demand_scale.unwrap_or(1.0),
+        demand_options: options.of_tables(),
         made_up,
         in_miles: roads.in_miles,
         currency: roads.currency.clone(),

@@ -170,9 +170,30 @@ pub struct Options {
     /// The coordinate system, such as EPSG:31468, if the files do not give it
     #[arg(long)]
     pub crs: Option<String>,
+    /// Whether they were given for another table, so that some may have no effect on this one.
+    #[arg(skip)]
+    pub are_inherited: bool,
 }
 
 impl Options {
+    /// Those that say how to read a table of demand, as arguments.
+    pub(crate) fn of_tables(&self) -> Vec<String> {
+        fn name(value: impl ValueEnum) -> Option<String> {
+            value.to_possible_value().map(|it| it.get_name().into())
+        }
+        let single = [
+            ("depart-unit", self.depart_unit.and_then(name)),
+            ("depart-periods", self.depart_periods.map(|period| period.to_string())),
+            ("matrix", self.matrix.clone()),
+            ("lookup", self.lookup.clone()),
+            ("decimal-mark", self.decimal_mark.and_then(name)),
+        ];
+        let single = single.into_iter().filter_map(|(option, value)| Some(format!("--{option}={}", value?)));
+        let occupancies =
+            self.occupancies.iter().map(|(mode, persons)| format!("--occupancies={mode}={persons}"));
+        single.chain(self.modes.iter().map(|mode| format!("--modes={mode}"))).chain(occupancies).collect()
+    }
+
     /// The one of `occupancies` that names a mode most closely.
     pub(crate) fn occupancy_of(&self, mode: &str) -> Option<&(String, f64)> {
         let mode = words_of(mode).concat();

@@ -12,6 +12,8 @@ pub struct Provenance {
     pub copies: f64,
     /// What its tables of demand were multiplied by, as a project's own must be too.
     pub demand_scale: f64,
+    /// The other arguments by which they were read.
+    pub demand_options: Vec<String>,
     /// Whether a gravity model invented the trips.
     pub made_up: bool,
     /// Whether the files gave lengths in miles or feet, so that reports open in miles.
@@ -27,6 +29,7 @@ impl Default for Provenance {
             sample: 1.0,
             copies: 1.0,
             demand_scale: 1.0,
+            demand_options: Vec::new(),
             made_up: false,
             in_miles: false,
             currency: None,
@@ -46,6 +49,12 @@ impl Provenance {
             sample: network.get("sample").or(1.0).number(0.0001..=1.0)?,
             copies: network.get("copies").or(1.0).number(1.0..=f64::MAX)?,
             demand_scale: network.get("demand_scale").or(1.0).number(0.0..=f64::MAX)?,
+            demand_options: network
+                .get("demand_options")
+                .list()?
+                .iter()
+                .map(Setting::text)
+                .collect::<Result<_, _>>()?,
             made_up: network.get("made_up_demand").or(false).flag()?,
             in_miles: network.get("in_miles").or(false).flag()?,
             currency: network.get("currency").optional().map(|name| name.text()).transpose()?,
@@ -100,7 +109,12 @@ impl Provenance {
             "demand_scale = {:?}  # the trips have it already, and a project's own table gets it too\n",
             self.demand_scale
         );
+        let options = format!(
+            "demand_options = {}  # a project's own table is read by them too\n",
+            serde_json::json!(self.demand_options)
+        );
         let lines = [
+            (!self.demand_options.is_empty(), options.as_str()),
             (self.demand_scale != 1.0, scale.as_str()),
             (self.sample < 1.0, sample.as_str()),
             (self.copies > 1.0, copies.as_str()),

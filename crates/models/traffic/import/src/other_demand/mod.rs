@@ -97,7 +97,8 @@ impl OtherDemand {
         };
         let root = scenario.root().map_err(|error| damaged(&error))?;
         let file = open(&root).map_err(|error| damaged(&error))?;
-        let scale = Provenance::read(&root).map_err(|error| damaged(&error))?.demand_scale;
+        let Provenance { demand_scale: scale, demand_options: options, .. } =
+            Provenance::read(&root).map_err(|error| damaged(&error))?;
         let Settings { start, end, .. } = Settings::read(&root).map_err(|error| damaged(&error))?;
         let (labels, zoning) = file.labels().map_err(|problem| damaged(&problem))?;
         let mut roads = file.roads().map_err(|problem| damaged(&problem))?;
@@ -110,7 +111,8 @@ impl OtherDemand {
         })?;
         let unrouted = Vec::from_iter(file.unrouted(roads.rules.classes.len().max(1)));
 
-        let mut setting = Setting { roads, zones, span: hull(known.iter().map(|it| it.period)), scale };
+        let mut setting =
+            Setting { roads, zones, span: hull(known.iter().map(|it| it.period)), scale, options };
         let Table { place, trips: mut wanted, volumes, classes, rounding, mut reading, mut warnings } =
             setting.read(path)?;
         check_times(&wanted, [setting.span, Period::new(start.min(LATEST)..end.min(LATEST))], &place)?;
@@ -127,6 +129,11 @@ impl OtherDemand {
         }
         warnings.extend(check_total(wanted.len(), known.len(), &place, "project")?);
 
+        // An import that notes its options lists its readings too.
+        if base.is_none() && !scenario.text.lines().any(|line| line.starts_with("#   read: ")) {
+            let problem = "the study's scenario does not say how its own table was scaled and read, as an earlier release's does not";
+            return Err(place.error(problem, "give that table as --base-demand, or import it again"));
+        }
         if let Some(base) = base.map(|base| setting.read(base)).transpose()? {
             if let Some(&lacking) = classes.iter().find(|class| !base.classes.contains(class)) {
                 let problem = format!(
@@ -136,7 +143,9 @@ impl OtherDemand {
                 );
                 return Err(base.place.error(problem, "give both tables the same classes"));
             }
-            let covered = base.trips.iter().filter(|it| is_covered(it.class, it.period)).count();
+            let mut before = base.volumes;
+            before.retain(|it| is_covered(it.class, it.period));
+            let covered = before.iter().map(|it| it.trips).sum::<f64>().round() as usize;
             warnings.extend(base.warnings.into_iter().chain(check_total(
                 covered,
                 known.len(),
@@ -144,7 +153,7 @@ impl OtherDemand {
                 "base",
             )?));
             reading.extend(base.reading);
-            wanted = pivot::pivoted(&known, [base.volumes, volumes], &setting.zones);
+            wanted = pivot::pivoted(&known, [before, volumes], &setting.zones);
             let zones = zoning.trip_zones();
             let of_unrouted = unrouted.iter().flat_map(
                 |&Unrouted { origin, class, period: [start, length], goals, trips }| {

@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 use tidewarp_model::LpId;
 use tidewarp_model::hash::mix;
+use tidewarp_traffic::rules::Classes;
 
 use super::matching::{Known, MOST_OVERLAPS, Wanted, holds};
 use crate::demand::Period;
@@ -15,7 +16,7 @@ struct Cell {
     known: Vec<[LpId; 2]>,
 }
 
-/// A cell gains as many trips as its volume does. One that loses gives up that share of its own, since it may have none.
+/// A cell gains as many trips as its volume does, at the scale of its class's known trips. One that loses gives up that share of its own, since it may have none.
 pub fn pivoted(known: &[Known], tables: [Vec<Volume>; 2], zones: &[Zone]) -> Vec<Wanted> {
     let key = |it: &Volume| (it.class, it.zones, it.period);
     let mut all = Vec::from_iter(
@@ -26,6 +27,12 @@ pub fn pivoted(known: &[Known], tables: [Vec<Volume>; 2], zones: &[Zone]) -> Vec
         let volumes = [0, 1].map(|case| own.iter().filter(|it| it.1 == case).map(|it| it.0.trips).sum());
         Cell { of: own[0].0, volumes, known: Vec::new() }
     }));
+
+    let mut totals = [[0.0; 2]; Classes::MOST];
+    known.iter().for_each(|it| totals[usize::from(it.class)][0] += 1.0);
+    cells.iter().for_each(|it| totals[usize::from(it.of.class)][1] += it.volumes[0]);
+    let scales =
+        totals.map(|[known, listed]: [f64; 2]| if known * listed > 0.0 { known / listed } else { 1.0 });
 
     let mut wanted = Vec::new();
     for &Known { class, zones, period, depart, trip, destination } in known {
@@ -52,12 +59,13 @@ pub fn pivoted(known: &[Known], tables: [Vec<Volume>; 2], zones: &[Zone]) -> Vec
         cells.into_iter().zip(0..)
     {
         let losing = if after < before { known.len() as f64 * (before - after) / before } else { 0.0 };
-        let [gained, lost] =
-            [(0, (after - before).max(0.0)), (1, losing)].map(|(kind, trips): (usize, f64)| {
+        let [gained, lost] = [(0, scales[usize::from(class)] * (after - before).max(0.0)), (1, losing)].map(
+            |(kind, trips): (usize, f64)| {
                 let due = carried[kind] + trips;
                 carried[kind] = due.fract();
                 due as usize
-            });
+            },
+        );
         wanted.extend((0..(known.len() + gained).saturating_sub(lost)).map(|place| {
             let node = |end: usize| {
                 let nodes = &zones[pair[end] as usize].nodes;

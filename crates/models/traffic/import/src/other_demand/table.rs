@@ -24,6 +24,7 @@ pub struct Setting {
     /// When its trips leave.
     pub span: Period,
     pub scale: f64,
+    pub options: Vec<String>,
 }
 
 pub struct Table {
@@ -40,10 +41,19 @@ pub struct Table {
 impl Setting {
     pub fn read(&mut self, path: &Path) -> Result<Table> {
         let (place, name) = (Place::whole(path), file_name(path));
-        let mut options = Options::parse_from(["import", "gmns", "--out=.", "."]);
+        let arguments =
+            ["import", "gmns", "--out=.", "."].into_iter().chain(self.options.iter().map(String::as_str));
+        let options = Options::try_parse_from(arguments).map_err(|error| {
+            place.clone().error(
+                format!("the study's `demand_options` are wrong: {}", error.kind()),
+                "import the network again",
+            )
+        })?;
+        let mut options = Options { are_inherited: true, ..options };
         (options.path, options.period, options.demand_scale) =
             (path.into(), Some(self.span), Some(self.scale));
         let (mut notes, mut rules) = (Notes::new(&[]), Rules::default());
+        notes.decimal_mark = options.decimal_mark;
         let files = demand_tables::named(path.into(), &mut notes)?;
         let table = demand_tables::read(&files, &options, &mut rules, &mut notes)?;
         let classes = same_classes(&classes_of(&rules), &classes_of(&self.roads.rules), &place)?;

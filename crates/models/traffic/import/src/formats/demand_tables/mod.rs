@@ -172,7 +172,9 @@ pub fn read(
     rules: &mut Rules,
     notes: &mut Notes,
 ) -> Result<OdTable> {
-    refuse_idle_options(files, options)?;
+    if !options.are_inherited {
+        refuse_idle_options(files, options)?;
+    }
     let (mut trips, mut any) = (OdTable::default(), Says::default());
     for file in files {
         let says = add(file, files, options, &mut trips, notes)?;
@@ -193,19 +195,23 @@ pub fn read(
     let is_met = |name: &&String| {
         any.modes.iter().any(|mode| files.iter().any(|file| labels::is_listed_as(name, mode, &file.modes)))
     };
-    if let Some(name) = options.modes.iter().find(|name| !is_met(name)) {
+    if let Some(name) = options.modes.iter().find(|name| !is_met(name) && !options.are_inherited) {
         let problem =
             format!("`{name}` in --modes would have no effect, since no table has such a mode or column");
         return Err(Place::whole(&options.path).error(problem, "correct it, or leave it out"));
     }
-    if let Some((name, _)) = options.occupancies.iter().find(|(name, _)| !any.occupied.contains(name)) {
+    if let Some((name, _)) =
+        options.occupancies.iter().find(|(name, _)| !any.occupied.contains(name) && !options.are_inherited)
+    {
         let problem =
             format!("`{name}` in --occupancies would have no effect, since no mode that is driven begins so");
         return Err(Place::whole(&options.path).error(problem, "correct it, or leave it out"));
     }
     let of_times =
         [options.depart_unit.map(|_| "--depart-unit"), options.depart_periods.map(|_| "--depart-periods")];
-    if let Some(option) = of_times.into_iter().flatten().next().filter(|_| !any.when) {
+    if let Some(option) =
+        of_times.into_iter().flatten().next().filter(|_| !any.when && !options.are_inherited)
+    {
         let problem = format!("{option} would have no effect, since no table has such a column");
         return Err(Place::whole(&options.path).error(problem, "leave it out"));
     }
