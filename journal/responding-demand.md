@@ -25,7 +25,7 @@ The usual costs come from ten iterations under each seed, and not from the study
 
 ## Matching a table to the study's trips
 
-An import rounds a table by its running total, and keeps only whole trips. A change of 20.4 trips in one cell then shifts the rounding of every later cell. In a row of 2,000 small cells, over 300 unrelated trips were dropped and as many added, the same ones under every seed.
+An import rounds a table by its running total, and keeps only whole trips. A change of 20.4 trips in one cell then shifts the rounding of every later cell. In a row of 2,000 small cells, over 300 unrelated trips were dropped and as many added, the same ones under every seed. In Roanoke, a change of destinations that moves 2,858 trips swaps 8,937, and 2,858 with a base table.
 
 | option | what came of it |
 |---|---|
@@ -55,6 +55,13 @@ The rule was then tuned on 2,000 drawn fluid bottlenecks, of which half had a mi
 | The same, with no response to the first loading | 0.0% | 1.0% | 1.2% |
 | 3 / (n + 2), and 2/3 at most | 0.0% | 0.4% | 20% |
 | **3 / (n + 1) and 2/3 at most, with no response to the first loading** | 0.0% | 0.1% | 0.1% |
+
+## The checks
+
+`python/tests/demand_oracle.py` was written first. On drawn bottlenecks of one road and of two, with elasticities from -0.1 to -1.5, the trips are within 1% of the fluid's and the surplus within 3%.
+
+On Sioux Falls at half its demand, a tenth more capacity everywhere and an elasticity of -0.3 induced 1.6% more trips. The surplus was 1,835 hours, and 1,830 by the rule of a half, for 1,148 vehicle-hours saved.
+That was with 2 seeds, 20 iterations and the step 2 / (n + 2). Its hours were not yet level, and the interval reached from 667 to 2,449. Roanoke's surplus, and the cost of a response against that of an iteration, were not measured.
 
 ## Regions
 
