@@ -51,6 +51,9 @@ pub trait Script {
         drawn
     }
 
+    /// Is told the time, before each message.
+    fn note_time(&mut self, _now: Duration) {}
+
     /// Sees a message leave an agent.
     fn told(&mut self, _message: &Message) {}
 

@@ -229,6 +229,10 @@ impl Epoch {
         matches!(self.phase, Phase::Loading { .. })
     }
 
+    pub fn round_awaited_since(&self) -> Option<Duration> {
+        if let Phase::Running(rounds) = &self.phase { rounds.waiting_since() } else { None }
+    }
+
     pub fn next_poll(&self) -> Option<Duration> {
         if let Phase::Running(rounds) = &self.phase { rounds.next_poll() } else { None }
     }
@@ -402,8 +406,8 @@ impl Epoch {
             (_, Saving::Publishing(publication)) => publication.awaits_members(),
             (_, Saving::Idle) => false,
         };
-        let round = if let Phase::Running(rounds) = &self.phase { rounds.waiting_since() } else { None };
-        let since = round.into_iter().chain(awaits_members.then_some(self.heard_at)).min();
+        let since =
+            self.round_awaited_since().into_iter().chain(awaits_members.then_some(self.heard_at)).min();
         let stall = since.map_or(Duration::ZERO, |since| context.now - since.max(self.headway_at));
         let is_fetching = matches!(self.phase, Phase::Loading { .. }) && !self.manifest.state.is_empty();
         let is_borrowing = !self.lenders.is_empty() && (is_fetching || !self.has_opened());

@@ -49,6 +49,7 @@ mod record;
 mod recovery;
 mod repairs;
 mod replication;
+mod roll_call;
 mod roster;
 mod rounds;
 #[cfg(test)]
@@ -117,6 +118,7 @@ pub struct Coordinator {
     abandoned: Vec<EpochId>,
     repairs: Repairs,
     next_look_at_groups: Duration,
+    roll_called_at: Duration,
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
@@ -174,6 +176,7 @@ impl Coordinator {
             abandoned: Vec::new(),
             repairs: Repairs::default(),
             next_look_at_groups: now,
+            roll_called_at: now,
             requests: Vec::new(),
             confirmations: Vec::new(),
             asked_for_receipts: Vec::new(),
@@ -298,6 +301,7 @@ impl Coordinator {
             Message::Hail => self.send_heartbeat(from, &[], None, outbox),
             Message::Probed { probe, unreachable } => {
                 self.take_complaint(probe, &unreachable);
+                self.take_roll(from, probe, &unreachable, outbox);
                 let incarnation = self.roster.heartbeat(from).map_or(0, |it| it.incarnation);
                 self.stages_mut().for_each(|stage| stage.take_probe(from, incarnation, probe, &unreachable));
             }
@@ -359,6 +363,7 @@ impl Coordinator {
         let is_review_due = std::mem::take(&mut self.is_review_due);
         if is_review_due {
             self.review(now);
+            self.call_the_roll_if_due(outbox);
         }
         self.consider_stepping_down(recorded, has_had_turn, outbox);
         self.mend(now, is_review_due, recorded, outbox);

@@ -35,7 +35,7 @@ pub use message::{
     MachineCut, Message, PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Trouble,
     TroubleSource, Work,
 };
-pub use neighbours::{nearest, neighbours};
+pub use neighbours::{nearest, neighbours, partners};
 pub use post::Post;
 pub use provenance::Provenance;
 pub use rating::{Fitness, Rating, Speed};

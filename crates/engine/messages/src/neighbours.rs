@@ -16,6 +16,14 @@ pub fn neighbours(machines: &[Address], position: usize, doublings: u32) -> Vec<
     following(machines, position, (FEWEST_NEIGHBOURS << doublings.min(16)).min(machines.len() / 2))
 }
 
+/// The same where every machine of the list checks at once, so that one of each pair is enough.
+pub fn partners(machines: &[Address], position: usize, doublings: u32) -> Vec<Address> {
+    if (2 * FEWEST_NEIGHBOURS + 1..=MOST_FOR_ALL_PAIRS).contains(&machines.len()) {
+        return following(machines, position, machines.len() / 2);
+    }
+    neighbours(machines, position, doublings)
+}
+
 /// The same where no fault is expected between any two machines.
 pub fn nearest(machines: &[Address], position: usize) -> Vec<Address> {
     if machines.len() <= 2 * FEWEST_NEIGHBOURS {

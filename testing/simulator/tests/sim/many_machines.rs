@@ -67,3 +67,55 @@ fn three_hundred_machines_survive_losses_with_few_heartbeats_and_makers() {
     assert_eq!(Vec::from_iter(watcher.members.into_values().take(3)), [300, 299, 298]);
     assert_eq!(BTreeSet::from_iter(watcher.makers.iter().map(|rank| rank % 3)).len(), 1);
 }
+
+/// Cuts the power of a machine, and times how long the next epoch takes to begin.
+#[derive(Default)]
+struct Stopwatch {
+    victim: usize,
+    now: Duration,
+    struck_at: Option<Duration>,
+    delay: Option<Duration>,
+}
+
+impl Script for Stopwatch {
+    fn aim(&mut self, drawn: Aim, _coordinator: Option<usize>) -> Aim {
+        self.struck_at = Some(self.now);
+        Aim { victim: Some(self.victim), length: Duration::from_secs(10), ..drawn }
+    }
+
+    fn slowness(&self, _drawn: u32) -> u32 {
+        1
+    }
+
+    fn note_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    fn told(&mut self, message: &Message) {
+        if matches!(message, Message::Enrol { .. }) {
+            self.delay = self.delay.or(self.struck_at.map(|then| self.now - then));
+        }
+    }
+}
+
+#[test]
+fn a_loss_is_noticed_sooner_than_spaced_heartbeats_could_show_it() {
+    // The first is a parent in the tree.
+    for victim in [MACHINES / 17, MACHINES - 2] {
+        let subject = Subject::of::<Phold>(&format!(
+            "seed = 1\noutput.tables = ['events']\nphold = {{ lps = {MACHINES}, start_events = 1, remote_ppm = 100_000, \
+             reach = 2, lookahead = 1000, mean_delay = 2000, end = 30_000 }}"
+        ));
+        let delay = Duration::from_millis(1000);
+        let faults =
+            vec![PlannedFault { after: None, delay, fault: Fault::PowerCut, may_follow_finish: false }];
+        let mut plan = Plan { subject, faults, ..quiet_plan(1) };
+        (plan.settings.checkpoint_interval, plan.settings.step, plan.settings.workers) = (None, None, None);
+        (plan.cluster.machines, plan.cluster.cores) = (MACHINES, 1);
+        plan.cluster.work_time = Duration::from_millis(100);
+        let mut stopwatch = Stopwatch { victim, ..Stopwatch::default() };
+        finish(plan, &mut stopwatch);
+        let delay = stopwatch.delay.expect("the run goes on without it");
+        assert!(delay < Duration::from_millis(800), "{delay:?} to miss machine {victim}");
+    }
+}

@@ -58,6 +58,8 @@ struct Machine {
     interval: HeartbeatInterval,
     /// Its last sign of life: a heartbeat, or its part in a round of GVT.
     heard_at: Duration,
+    /// When it was asked for one, unless it has given one since.
+    asked_at: Option<Duration>,
     lateness: Lateness,
     is_alive: bool,
     /// When its agent was last seen to restart without a drain, and when before that.
@@ -138,6 +140,7 @@ impl Detector {
             is_hurried,
             interval: self.heartbeat_interval(),
             heard_at,
+            asked_at: None,
             lateness,
             is_alive: true,
             restarts,
@@ -186,11 +189,22 @@ impl Detector {
         for member in members {
             if let Some(machine) = self.machines.get_mut(member).filter(|machine| machine.is_alive) {
                 machine.heard_at = machine.heard_at.max(at);
+                machine.asked_at.take_if(|asked| *asked < at);
                 if *member != self.own_address {
                     self.others_heard_at = self.others_heard_at.max(at);
                 }
             }
         }
+    }
+
+    /// See [`crate::roll_call`].
+    pub fn note_question(&mut self, at: Duration, machine: &Address) {
+        let silent = self.machines.get_mut(machine).filter(|it| it.is_hurried && it.heard_at < at);
+        silent.into_iter().for_each(|it| _ = it.asked_at.get_or_insert(at));
+    }
+
+    pub fn note_answer(&mut self, machine: &Address) {
+        self.machines.get_mut(machine).into_iter().for_each(|it| it.asked_at = None);
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -208,6 +222,10 @@ impl Detector {
             latenesses.get(latenesses.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         self.worst_lateness = latenesses.last().copied().unwrap_or_default();
 
+        // Among hundreds, some machine is soon as late as any has been. So the worst counts for all.
+        let pause = self.worst_lateness.max(self.own_lateness.worst()).max(self.false_alarms.worst());
+        let time_to_answer = self
+            .after_failures(self.machine_timeout.saturating_sub(timing::HURRIED_HEARTBEAT).max(3 * pause));
         let timeouts: Vec<_> =
             living().map(|it| self.hurried_timeout(it).unwrap_or(self.timeout())).collect();
         for ((address, machine), timeout) in
@@ -215,8 +233,14 @@ impl Detector {
         {
             if gap > timing::OWN_PAUSE {
                 machine.heard_at = now.min(machine.heard_at + gap);
+                machine.asked_at = machine.asked_at.map(|it| now.min(it + gap));
             }
             machine.is_alive = now < machine.heard_at + timeout;
+            if let Some(asked_at) = machine.asked_at.filter(|&it| now >= it + time_to_answer) {
+                // If it comes back, it is late from then.
+                machine.heard_at = machine.heard_at.min(asked_at.saturating_sub(machine.interval.hurried()));
+                machine.is_alive = false;
+            }
             if !machine.is_alive {
                 machine.lost_at = Some(now);
                 self.changes += 1;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId, HistoryId};
-use tidewarp_messages::{Inventory, Message, nearest, neighbours, timing};
+use tidewarp_messages::{Inventory, Message, nearest, partners, timing};
 
 use super::findings::Machine;
 use super::probe_number;
@@ -81,7 +81,7 @@ impl Enrolment {
         {
             let machines = match are_proven(&candidate.address) {
                 true => nearest(&machines, position),
-                false => neighbours(&machines, position, doublings),
+                false => partners(&machines, position, doublings),
             };
             context.outbox.send(&candidate.address, Message::Probe { probe, timeout, machines });
         }
