@@ -46,3 +46,19 @@ A shortage, a resumption, a lost record or a third failure in a row still asks t
 | Processor time of all agents | 889 ms | 93 ms |
 
 `testing/simulator/tests/sim/storms.rs` counts the messages, stalls the coordinator, and cuts its power. The seeds from `FIRST_SEED_OF_SMALL_RUNS` draw all the usual faults among such runs.
+
+In the simulator, 200 such runs on 100 machines had the coordinator spend half of its time on weighing every machine for every run, twice a second. A run that is left loading no longer does,
+which took the coordinator from about 11.5 to 7 core-seconds in that minute.
+
+## Noticing a loss among 600
+
+Above 200 machines heartbeats are spaced out, and the timeout with them. But a loss also leaves a round unanswered. The coordinator then asks the tree's parents to ping their children, and itself
+asks only those that stay silent (`coordinator/src/roll_call.rs`). That is about 25 messages for it, where hurried heartbeats were 6,000 a second.
+
+| from a power cut to the next enrolment, in the simulator | 100 machines | 600, before | 600, after |
+|---|---|---|---|
+| Two members, one trial each | 0.45 and 0.58 s | 1.7 and 2.8 s | 0.47 and 0.57 s |
+| The coordinator | 0.6 s | 5.0 s | 4.9 s |
+
+Among 600 a false alarm is six times as likely, and costs more. So the time to answer is at least three times the worst lateness of any machine in the last half minute, and on noisy machines the old timeout prevails.
+This has not run on real machines. The coordinator's own loss was left alone: an enrolment of 600 keeps it busy for half a second, and to be unseated then would begin a storm.

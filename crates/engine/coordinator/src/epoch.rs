@@ -435,6 +435,10 @@ impl Epoch {
         // No link can be to blame if one machine is left loading from the start, as it may be for minutes.
         let is_left_alone = matches!((&self.phase, &self.saving), (Phase::Loading { ready, .. }, Saving::Idle)
             if !is_fetching && ready.len() + 1 == self.members.tree.members.len());
+        // Nor can the run take in a machine meanwhile, and hundreds of runs would each weigh them all.
+        if is_left_alone && !self.members.lacks_standbys(context) {
+            return Ok(());
+        }
         self.members.probe(
             stall > timing::SUSPICIOUS_STALL && !is_left_alone,
             has_work.then_some(&self.manifest),

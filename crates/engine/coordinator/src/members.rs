@@ -220,6 +220,11 @@ impl Members {
         }
     }
 
+    pub fn lacks_standbys(&self, context: &JobContext) -> bool {
+        let is_fit = |it: &&Address| self.is_standby(it, context) && context.ailment_of(it).is_none();
+        self.standbys.keys().filter(is_fit).nth(placement::SPARE_COPIES - 1).is_none()
+    }
+
     fn is_standby(&self, machine: &Address, context: &JobContext) -> bool {
         let heartbeat = context.roster.heartbeat(machine);
         heartbeat
@@ -258,8 +263,7 @@ impl Members {
             self.wanted.clear();
         }
         context.outlook.crew.extend(self.wanted.iter().cloned());
-        let is_fit = |it: &&Address| self.is_standby(it, context) && context.ailment_of(it).is_none();
-        let lacks_standbys = self.standbys.keys().filter(is_fit).nth(placement::SPARE_COPIES - 1).is_none();
+        let lacks_standbys = self.lacks_standbys(context);
         for (machine, heartbeat) in context.roster.alive() {
             let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
             let is_new = saved.is_some() && !is_member && !self.is_standby(machine, context);
