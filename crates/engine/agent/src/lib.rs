@@ -576,6 +576,9 @@ impl Agent {
             if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
                 member.leave_for_now(now, &mut self.outbox);
             }
+            if heartbeat.moved_away.contains(&member.history.run) {
+                member.stop_orphan(&mut self.outbox);
+            }
         }
     }
 

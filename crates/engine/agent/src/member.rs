@@ -95,8 +95,12 @@ impl Member {
     pub fn leave(&mut self, outbox: &mut Outbox) {
         (self.state, self.tally, self.parts) = (State::Left, None, None);
         self.copier = Copier::default();
-        let orphan = self.orphan.take().map(|(workers, _)| workers);
-        self.local_workers.take().into_iter().chain(orphan).for_each(|workers| workers.stop(outbox));
+        self.local_workers.take().into_iter().for_each(|workers| workers.stop(outbox));
+        self.stop_orphan(outbox);
+    }
+
+    pub fn stop_orphan(&mut self, outbox: &mut Outbox) {
+        self.orphan.take().into_iter().for_each(|(workers, _)| workers.stop(outbox));
     }
 
     /// The same, if the run may have another epoch.

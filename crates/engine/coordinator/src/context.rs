@@ -52,7 +52,7 @@ pub enum JobEvent {
     Searched(Search),
     /// The coordinator is about to build the run's model and start it.
     Attempt,
-    /// The run has got going on other machines, and so can no longer harm the coordinator's.
+    /// The run's only worker has long been loading, and may save nothing for hours. That clears it as a checkpoint would.
     Cleared,
     /// The run has workers on these machines, or is about to.
     Started {

@@ -487,6 +487,13 @@ impl Job {
                 self.stage = Stage::Active(Epoch::begin(plan, context));
             }
             Stage::Active(epoch) => {
+                let is_loading = |it| context.roster.is_loading(it, self.history.run);
+                if context.is_review_due
+                    && epoch.has_opened()
+                    && epoch.members.tree.members.iter().any(is_loading)
+                {
+                    context.events.push(JobEvent::Cleared);
+                }
                 let Some(saved) = epoch.advance(context)? else { return Ok(()) };
                 if saved.id.sequence == 0 {
                     let was_new = matches!(
@@ -494,8 +501,6 @@ impl Job {
                         Intent::Submit { .. }
                     );
                     self.model.note_saved();
-                    let is_elsewhere = !epoch.members.is_working(&context.record.coordinator);
-                    context.events.extend((self.has_asked_few && is_elsewhere).then_some(JobEvent::Cleared));
                     context.events.push(JobEvent::Opened(if was_new {
                         Kind::Submission
                     } else {

@@ -396,7 +396,12 @@ impl Coordinator {
         drain: Option<DrainVerdict>,
         outbox: &mut Outbox,
     ) {
+        let has_moved = |run: &RunId| {
+            self.jobs.get(run).and_then(|it| it.stage.members()).is_some_and(|it| !it.is_working(to))
+        };
+        let loading = self.roster.heartbeat(to).into_iter().flat_map(|it| &it.loading);
         let heartbeat = LeaderHeartbeat {
+            moved_away: loading.copied().filter(has_moved).collect(),
             term: self.record.term,
             incarnation: self.record.incarnation,
             latest_epoch: self.record.epoch,

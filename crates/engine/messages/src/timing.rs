@@ -117,7 +117,7 @@ pub const LONGEST_RETEST: Duration = ms(80_000);
 pub const JOINING: Duration = ms(1500);
 /// A machine that has joined is left out if it gets no further with reading its files for this long.
 pub const INVENTORY: Duration = ms(120_000);
-/// The same for one that is sick, unless the run has been found to need it. A newcomer has this much longer than the rest.
+/// The same for one that is sick, unless the run has been found to need it. A newcomer has at least this much longer than the rest.
 pub const SICK_INVENTORY: Duration = ms(200);
 /// For a manifest or a scenario to come from the machine that has it.
 pub const FETCH: Duration = ms(20_000);

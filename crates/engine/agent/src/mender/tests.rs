@@ -34,6 +34,7 @@ impl Machine {
         let mut machine = Self { now, pause, agent, disk, part: manifest.parts[0][0].piece.id, number: 0 };
         input.into_iter().for_each(|input| machine.agent.handle(now, input));
         let heartbeat = LeaderHeartbeat {
+            moved_away: Vec::new(),
             term: 1,
             incarnation: 1,
             latest_epoch: epoch(1),

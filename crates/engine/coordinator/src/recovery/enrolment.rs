@@ -143,8 +143,9 @@ impl Enrolment {
             && crew().count() >= needs.least_members
             && crew().all(|it| it.inventory.is_some());
         self.crew_ready_at = is_crew_ready.then(|| self.crew_ready_at.unwrap_or(context.now));
-        let are_others_late =
-            self.crew_ready_at.is_some_and(|then| context.now >= then + timing::SICK_INVENTORY);
+        // The longer inventories take, the more they differ by chance.
+        let grace = |then: Duration| (then - self.began).clamp(timing::SICK_INVENTORY, timing::JOINING);
+        let are_others_late = self.crew_ready_at.is_some_and(|then| context.now >= then + grace(then));
         self.candidates.retain(|candidate| {
             let Candidate { address, incarnation, unreachable, .. } = candidate;
             let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
