@@ -55,22 +55,31 @@ impl Script for Watcher {
     }
 }
 
-/// One run for each core. The first is still at work when the last has begun, and the fault strikes.
-fn storm(fault: Option<Fault>, length: Duration) -> (Story, Watcher) {
+/// One run for each core. The first is still at work when the last has begun, and the faults strike.
+fn storm(machines: usize, faults: &[Fault], length: Duration) -> (Story, Watcher) {
     let subject = Subject::of::<Phold>(
         "seed = 1\noutput.tables = ['events']\nphold = { lps = 2, start_events = 1, remote_ppm = 0, \
          lookahead = 1000, mean_delay = 1000, end = 10_000 }",
     );
-    let planned =
-        |fault| PlannedFault { after: None, delay: Duration::from_secs(1), fault, may_follow_finish: false };
-    let faults = fault.map(planned).into_iter().collect();
-    let mut plan =
-        Plan { subject, faults, runs_ahead: RUNS as u64 - 1, awaits_other_runs: true, ..quiet_plan(1) };
+    let planned = |(&fault, seconds)| PlannedFault {
+        after: None,
+        delay: Duration::from_secs(seconds),
+        fault,
+        may_follow_finish: false,
+    };
+    let faults = faults.iter().zip([1, 5, 5, 5, 5]).map(planned).collect();
+    let mut plan = Plan {
+        subject,
+        faults,
+        runs_ahead: 2 * machines as u64 - 1,
+        awaits_other_runs: true,
+        ..quiet_plan(1)
+    };
     (plan.cluster.machines, plan.cluster.cores, plan.cluster.work_time) =
-        (MACHINES, 2, Duration::from_millis(80));
+        (machines, 2, Duration::from_millis(80));
     (plan.settings.machines, plan.settings.workers) = (Some(1), Some(1));
     plan.settings.worker_timeout = Duration::from_secs(60);
-    (plan.settings.runs_at_once, plan.settings.step) = (Some(RUNS as u32), None);
+    (plan.settings.runs_at_once, plan.settings.step) = (Some(2 * machines as u32), None);
     plan.settings.checkpoint_interval = Some(Duration::from_secs(5));
     let mut watcher = Watcher { length, loading: Duration::from_secs(30), ..Watcher::default() };
     (finish(plan, &mut watcher), watcher)
@@ -78,7 +87,7 @@ fn storm(fault: Option<Fault>, length: Duration) -> (Story, Watcher) {
 
 #[test]
 fn a_small_run_troubles_only_a_few_machines_and_no_machine_is_needed_by_many() {
-    let (_, Watcher { greetings, members, .. }) = storm(None, Duration::ZERO);
+    let (_, Watcher { greetings, members, .. }) = storm(MACHINES, &[], Duration::ZERO);
     assert_eq!(members.len(), RUNS);
     // To ask every machine would take over 1,000.
     assert!(greetings / RUNS < 100, "{} messages for each run", greetings / RUNS);
@@ -91,7 +100,7 @@ fn a_small_run_troubles_only_a_few_machines_and_no_machine_is_needed_by_many() {
 #[test]
 fn a_coordinator_with_many_runs_keeps_office_and_its_runs_through_a_stall() {
     let (Story { marks, .. }, Watcher { members, .. }) =
-        storm(Some(Fault::PausedAgent), Duration::from_millis(2500));
+        storm(MACHINES, &[Fault::PausedAgent], Duration::from_millis(2500));
     assert!(marks.contains_key(&Mark::Struck(Fault::PausedAgent)));
     assert_eq!((marks.get(&Mark::CoordinatorDeposed), members.len()), (None, RUNS));
 }
@@ -99,8 +108,16 @@ fn a_coordinator_with_many_runs_keeps_office_and_its_runs_through_a_stall() {
 #[test]
 fn a_successor_takes_over_the_workers_that_are_loading_and_asks_few_machines_for_each() {
     let (_, Watcher { greetings, members, workers_started, .. }) =
-        storm(Some(Fault::PowerCut), Duration::from_secs(600));
+        storm(MACHINES, &[Fault::PowerCut], Duration::from_secs(600));
     assert!((2 * RUNS - 2..=2 * RUNS).contains(&members.len()), "{} epochs", members.len());
     assert_eq!(workers_started, RUNS + 2, "only the lost machine's two begin again");
     assert!(greetings / members.len() < 200, "{} messages for each", greetings / members.len());
+}
+
+#[test]
+fn lost_coordinators_are_not_held_against_runs_that_only_take_long_to_load() {
+    let (Story { marks, .. }, Watcher { workers_started, .. }) =
+        storm(4, &[Fault::KilledAgent; 5], Duration::from_secs(2));
+    assert!(!marks.keys().any(|it| matches!(it, Mark::Stopped(_))), "{marks:?}");
+    assert!(workers_started <= 8 + 5 * 3, "{workers_started} workers were started");
 }
