@@ -493,6 +493,8 @@ impl Job {
                     && epoch.members.tree.members.iter().any(is_loading)
                 {
                     context.events.push(JobEvent::Cleared);
+                    // There may be no cut for hours, and the worker can outlive the epoch.
+                    epoch.members.drain(context).filter(|_| epoch.is_loading()).map_or(Ok(()), Err)?;
                 }
                 let Some(saved) = epoch.advance(context)? else { return Ok(()) };
                 if saved.id.sequence == 0 {

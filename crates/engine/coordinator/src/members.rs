@@ -220,6 +220,15 @@ impl Members {
         }
     }
 
+    /// If a machine that the epoch needs is draining.
+    pub fn drain(&self, context: &JobContext) -> Option<EpochEnd> {
+        let witnesses = self.witnesses.iter().filter(|it| self.must_replace_witness(it, context.roster));
+        let mut needed = self.tree.members.iter().chain([&context.record.coordinator]).chain(witnesses);
+        needed
+            .find(|it| context.roster.is_draining(it))
+            .map(|it| EpochEnd::Leave(format!("{it} is draining")))
+    }
+
     pub fn lacks_standbys(&self, context: &JobContext) -> bool {
         let is_fit = |it: &&Address| self.is_standby(it, context) && context.ailment_of(it).is_none();
         self.standbys.keys().filter(is_fit).nth(placement::SPARE_COPIES - 1).is_none()
@@ -240,13 +249,7 @@ impl Members {
         may_lend: impl Fn(&Address) -> bool,
         context: &mut JobContext,
     ) {
-        let is_draining = |it: &&Address| context.roster.is_draining(it);
-        let witnesses = self.witnesses.iter().filter(|it| self.must_replace_witness(it, context.roster));
-        if let Some(machine) =
-            self.tree.members.iter().chain([&context.record.coordinator]).chain(witnesses).find(is_draining)
-        {
-            self.change = Some(EpochEnd::Leave(format!("{machine} is draining")));
-        }
+        self.change = self.drain(context).or(self.change.take());
         self.is_still_stalled &= is_stalled;
         if context.now < self.next_probe {
             return;

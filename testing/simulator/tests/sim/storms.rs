@@ -121,3 +121,10 @@ fn lost_coordinators_are_not_held_against_runs_that_only_take_long_to_load() {
     assert!(!marks.keys().any(|it| matches!(it, Mark::Stopped(_))), "{marks:?}");
     assert!(workers_started <= 8 + 5 * 3, "{workers_started} workers were started");
 }
+
+#[test]
+fn a_drain_does_not_wait_for_runs_that_take_long_to_load() {
+    let (_, Watcher { members, workers_started, .. }) = storm(8, &[Fault::Drain], Duration::from_secs(600));
+    // The coordinator is drained, so every run has a second epoch, and only its own two workers begin again.
+    assert_eq!((members.len(), workers_started), (2 * 16, 16 + 2));
+}
