@@ -20,7 +20,7 @@ The first was counted, on 80 agents as processes. The rest were found by reading
 | Each of 400 watchers decoded the record, and fetched its manifest from the hosts and the coordinator, at every look | The record is decoded once, a manifest is fetched only if it is new, and a client with many runs holds each request longer |
 | The coordinator takes 64 submissions at once. The rest were sent again every 10 ms, by one more agent every 0.5 s | A command sends 16 at once, an agent backs off, and a client neither hurries nor gives up while its other questions are answered |
 | 0.55 s of silence unseated a coordinator, whatever that cost, and so did complaints that it was slower than idle hosts | Agents wait a quarter of a second longer for every eight epochs, up to 4 s. A coordinator that is using a quarter of a core heeds no complaint |
-| A successor began every stretch again. None had saved anything, so each was suspected of ending its coordinators, and after three they would have gone one at a time | A run that has begun on other machines is cleared. Its only worker goes on loading, and the next epoch takes it over |
+| A successor began every stretch again. None had saved anything, so each was suspected of ending its coordinators, and after three they would have gone one at a time | A run whose only worker has been loading for a second is cleared. That worker goes on loading, and the next epoch takes it over |
 
 ## The options
 
@@ -34,6 +34,9 @@ The first was counted, on 80 agents as processes. The rest were found by reading
 
 [An earlier entry](members.md) rejected enrolling only a run's machines, since a recovery might miss a checkpoint. But a machine that was not asked is as one that is down, which every promise already allows for.
 A shortage, a resumption, a lost record or a third failure in a row still asks them all. So does any run that needs about half of the cluster, where there is little to save.
+
+At first a run was cleared only if it had asked few machines and worked on another than the coordinator's. Four lost coordinators then still stopped a stretch that was paused, or was in a small cluster.
+A drain, too, waited for such a stretch's next cut. It now ends the epoch at once.
 
 ## What was measured
 
