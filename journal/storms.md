@@ -20,7 +20,7 @@ The first was counted, on 80 agents as processes. The rest were found by reading
 | Each of 400 watchers decoded the record, and fetched its manifest from the hosts and the coordinator, at every look | The record is decoded once, a manifest is fetched only if it is new, and a client with many runs holds each request longer |
 | The coordinator takes 64 submissions at once. The rest were sent again every 10 ms, by one more agent every 0.5 s | A command sends 16 at once, an agent backs off, and a client neither hurries nor gives up while its other questions are answered |
 | 0.55 s of silence unseated a coordinator, whatever that cost, and so did complaints that it was slower than idle hosts | Agents wait a quarter of a second longer for every eight epochs, up to 4 s. A coordinator that is using a quarter of a core heeds no complaint |
-| A successor began every stretch again. None had saved anything, so each was suspected of ending its coordinators, and after three they would have gone one at a time | A run that has begun on other machines is cleared. Its only worker goes on loading, and the next epoch takes it over |
+| A successor began every stretch again. None had saved anything, so each was suspected of ending its coordinators, and after three they would have gone one at a time | A run whose only worker has been loading for a second is cleared. That worker goes on loading, and the next epoch takes it over |
 
 ## The options
 
@@ -35,6 +35,9 @@ The first was counted, on 80 agents as processes. The rest were found by reading
 [An earlier entry](members.md) rejected enrolling only a run's machines, since a recovery might miss a checkpoint. But a machine that was not asked is as one that is down, which every promise already allows for.
 A shortage, a resumption, a lost record or a third failure in a row still asks them all. So does any run that needs about half of the cluster, where there is little to save.
 
+At first a run was cleared only if it had asked few machines and worked on another than the coordinator's. Four lost coordinators then still stopped a stretch that was paused, or was in a small cluster.
+A drain, too, waited for such a stretch's next cut. It now ends the epoch at once.
+
 ## What was measured
 
 `benchmarks/cluster/storm.py`, with debug builds on five cores of a crowded machine. Each figure is one trial.
@@ -46,3 +49,19 @@ A shortage, a resumption, a lost record or a third failure in a row still asks t
 | Processor time of all agents | 889 ms | 93 ms |
 
 `testing/simulator/tests/sim/storms.rs` counts the messages, stalls the coordinator, and cuts its power. The seeds from `FIRST_SEED_OF_SMALL_RUNS` draw all the usual faults among such runs.
+
+In the simulator, 200 such runs on 100 machines had the coordinator spend half of its time on weighing every machine for every run, twice a second. A run that is left loading no longer does,
+which took the coordinator from about 11.5 to 7 core-seconds in that minute.
+
+## Noticing a loss among 600
+
+Above 200 machines heartbeats are spaced out, and the timeout with them. But a loss also leaves a round unanswered. The coordinator then asks the tree's parents to ping their children, and itself
+asks only those that stay silent (`coordinator/src/roll_call.rs`). That is about 25 messages for it, where hurried heartbeats were 6,000 a second.
+
+| from a power cut to the next enrolment, in the simulator | 100 machines | 600, before | 600, after |
+|---|---|---|---|
+| Two members, one trial each | 0.45 and 0.58 s | 1.7 and 2.8 s | 0.47 and 0.57 s |
+| The coordinator | 0.6 s | 5.0 s | 4.9 s |
+
+Among 600 a false alarm is six times as likely, and costs more. So the time to answer is at least three times the worst lateness of any machine in the last half minute, and on noisy machines the old timeout prevails.
+This has not run on real machines. The coordinator's own loss was left alone: an enrolment of 600 keeps it busy for half a second, and to be unseated then would begin a storm.

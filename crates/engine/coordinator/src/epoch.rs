@@ -229,6 +229,10 @@ impl Epoch {
         matches!(self.phase, Phase::Loading { .. })
     }
 
+    pub fn round_awaited_since(&self) -> Option<Duration> {
+        if let Phase::Running(rounds) = &self.phase { rounds.waiting_since() } else { None }
+    }
+
     pub fn next_poll(&self) -> Option<Duration> {
         if let Phase::Running(rounds) = &self.phase { rounds.next_poll() } else { None }
     }
@@ -402,8 +406,8 @@ impl Epoch {
             (_, Saving::Publishing(publication)) => publication.awaits_members(),
             (_, Saving::Idle) => false,
         };
-        let round = if let Phase::Running(rounds) = &self.phase { rounds.waiting_since() } else { None };
-        let since = round.into_iter().chain(awaits_members.then_some(self.heard_at)).min();
+        let since =
+            self.round_awaited_since().into_iter().chain(awaits_members.then_some(self.heard_at)).min();
         let stall = since.map_or(Duration::ZERO, |since| context.now - since.max(self.headway_at));
         let is_fetching = matches!(self.phase, Phase::Loading { .. }) && !self.manifest.state.is_empty();
         let is_borrowing = !self.lenders.is_empty() && (is_fetching || !self.has_opened());
@@ -431,6 +435,10 @@ impl Epoch {
         // No link can be to blame if one machine is left loading from the start, as it may be for minutes.
         let is_left_alone = matches!((&self.phase, &self.saving), (Phase::Loading { ready, .. }, Saving::Idle)
             if !is_fetching && ready.len() + 1 == self.members.tree.members.len());
+        // Nor can the run take in a machine meanwhile, and hundreds of runs would each weigh them all.
+        if is_left_alone && !self.members.lacks_standbys(context) {
+            return Ok(());
+        }
         self.members.probe(
             stall > timing::SUSPICIOUS_STALL && !is_left_alone,
             has_work.then_some(&self.manifest),

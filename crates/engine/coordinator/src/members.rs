@@ -220,6 +220,20 @@ impl Members {
         }
     }
 
+    /// If a machine that the epoch needs is draining.
+    pub fn drain(&self, context: &JobContext) -> Option<EpochEnd> {
+        let witnesses = self.witnesses.iter().filter(|it| self.must_replace_witness(it, context.roster));
+        let mut needed = self.tree.members.iter().chain([&context.record.coordinator]).chain(witnesses);
+        needed
+            .find(|it| context.roster.is_draining(it))
+            .map(|it| EpochEnd::Leave(format!("{it} is draining")))
+    }
+
+    pub fn lacks_standbys(&self, context: &JobContext) -> bool {
+        let is_fit = |it: &&Address| self.is_standby(it, context) && context.ailment_of(it).is_none();
+        self.standbys.keys().filter(is_fit).nth(placement::SPARE_COPIES - 1).is_none()
+    }
+
     fn is_standby(&self, machine: &Address, context: &JobContext) -> bool {
         let heartbeat = context.roster.heartbeat(machine);
         heartbeat
@@ -235,13 +249,7 @@ impl Members {
         may_lend: impl Fn(&Address) -> bool,
         context: &mut JobContext,
     ) {
-        let is_draining = |it: &&Address| context.roster.is_draining(it);
-        let witnesses = self.witnesses.iter().filter(|it| self.must_replace_witness(it, context.roster));
-        if let Some(machine) =
-            self.tree.members.iter().chain([&context.record.coordinator]).chain(witnesses).find(is_draining)
-        {
-            self.change = Some(EpochEnd::Leave(format!("{machine} is draining")));
-        }
+        self.change = self.drain(context).or(self.change.take());
         self.is_still_stalled &= is_stalled;
         if context.now < self.next_probe {
             return;
@@ -258,8 +266,7 @@ impl Members {
             self.wanted.clear();
         }
         context.outlook.crew.extend(self.wanted.iter().cloned());
-        let is_fit = |it: &&Address| self.is_standby(it, context) && context.ailment_of(it).is_none();
-        let lacks_standbys = self.standbys.keys().filter(is_fit).nth(placement::SPARE_COPIES - 1).is_none();
+        let lacks_standbys = self.lacks_standbys(context);
         for (machine, heartbeat) in context.roster.alive() {
             let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
             let is_new = saved.is_some() && !is_member && !self.is_standby(machine, context);
