@@ -98,7 +98,7 @@ def compare(
     progress: Progress = True,
     **options: Unpack[CompareOptions],
 ) -> Comparison:
-    """Finds what the changes in a project's file do, against a finished study."""
+    """Finds what the changes in a project's file do, against a finished study. A ranking in its place gives its own iterations."""
     program.call("compare", [study], {"project": project, "out": out, **options}, progress)
     return with_warnings(Comparison(out))
 
@@ -111,7 +111,7 @@ def rank(
     progress: Progress = True,
     **options: Unpack[RankOptions],
 ) -> Ranking:
-    """Judges the projects in these files against one finished study, and puts them in order."""
+    """Judges the projects in these files against one finished study, and puts them in order. With a ranking in its place they join its projects."""
     files = [projects] if isinstance(projects, str | os.PathLike) else projects
     program.call("rank", [study, *files], {"out": out, **options}, progress)
     return with_warnings(Ranking(out))

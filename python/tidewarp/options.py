@@ -72,6 +72,7 @@ class VerdictOptions(UnattendedOptions, total=False):
     keep_iterations: bool
     elasticity: float
     elastic_minutes: int
+    count_iterations: bool
 
 
 class CompareOptions(VerdictOptions, total=False):

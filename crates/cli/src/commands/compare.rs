@@ -21,7 +21,7 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     skim_minutes: Option<u32>,
     /// For a project that is judged in a region: drives all the trips at the end, for the maps, the links' volumes and
-    /// `measure`. Skims imply it
+    /// `measure`. Skims imply it, and so does a ranking as DIR
     #[arg(long)]
     maps: bool,
     /// Repeats the verdict with every link's capacity multiplied by this, such as 90% or 110%, to see how much it hangs on them
@@ -34,7 +34,18 @@ pub struct Options {
 }
 
 pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let (mut terms, mut scenario) = options.terms.terms()?;
+    let (mut terms, mut scenario, as_ranked) = match options.terms.ranking()? {
+        Some(_) if options.capacities.is_some() || options.project_demand.is_some() => {
+            return Err(
+                Exit::BadInput.because("--capacities and --project-demand need a study, and not a ranking")
+            );
+        }
+        Some((ranking, scenario)) => {
+            let judged = Project::read(&options.project, &scenario).and_then(|it| ranking.how_it_judged(&it));
+            (ranking.terms, scenario, Some(judged.map_err(Exit::BadInput.mark())?))
+        }
+        None => options.terms.terms().map(|(terms, scenario)| (terms, scenario, None))?,
+    };
     let scaled = options.capacities.map(|factor| scale_capacities(&mut scenario, factor, &terms));
     scaled.transpose().map_err(Exit::BadInput.mark())?;
     let skim_period_ms = match (options.skim_minutes, Chain::purpose_in(&Folder::at(&terms.study_folder))?) {
@@ -47,7 +58,10 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
         terms.demand = Demand::Given(vec![own.into()]);
     }
     terms.check_demand().map_err(Exit::BadInput.mark())?;
-    let has_no_maps = terms.first_reach_minutes().is_some() && !options.maps && skim_period_ms.is_none();
+    let has_no_maps = terms.first_reach_minutes().is_some()
+        && !options.maps
+        && as_ranked.is_none()
+        && skim_period_ms.is_none();
     let sums_trips = !has_no_maps && roads_of(&scenario)?.is_imported();
     let launcher = options.launcher.for_parts(2 * terms.first_seeds());
     let purpose = Purpose::Comparison(Box::new(Comparison {
@@ -57,6 +71,7 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
         sums_speeds: sums_trips,
         has_no_maps,
         capacities: options.capacities,
+        as_ranked,
         terms,
     }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };

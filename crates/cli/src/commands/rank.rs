@@ -30,14 +30,22 @@ pub struct Options {
 }
 
 pub fn rank(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let (mut terms, scenario) = options.terms.terms()?;
-    let mut projects = read_projects(options, &scenario).map_err(Exit::BadInput.mark())?;
+    let (mut terms, scenario, earlier, by) = match options.terms.ranking()? {
+        Some(_) if !options.project_demand.is_empty() => {
+            return Err(Exit::BadInput.because("--project-demand needs a study, and not a ranking"));
+        }
+        Some((Ranking { terms, projects, by, .. }, scenario)) => (terms, scenario, projects, by),
+        None => {
+            options.terms.terms().map(|(terms, scenario)| (terms, scenario, Vec::new(), Measure::Hours))?
+        }
+    };
+    let by = if options.per_cost { Measure::HoursPerCost } else { by };
+    let mut projects = read_projects(options, &scenario, earlier, by).map_err(Exit::BadInput.mark())?;
     if !options.project_demand.is_empty() {
         terms.demand =
             read_demands(options, &mut projects, &terms, &scenario).map_err(Exit::BadInput.mark())?;
     }
     terms.check_demand().map_err(Exit::BadInput.mark())?;
-    let by = if options.per_cost { Measure::HoursPerCost } else { Measure::Hours };
     let launcher = options.launcher.for_parts((1 + projects.len()) * terms.first_seeds());
     let purpose = Purpose::Ranking(Box::new(Ranking { projects, by, terms, sums_travel: true }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
@@ -45,23 +53,32 @@ pub fn rank(options: &Options, models: &Models) -> anyhow::Result<()> {
     options.unattended.see_through::<super::TrafficCommand>(chain)
 }
 
-/// Names every file that is wrong, and not only the first.
-fn read_projects(options: &Options, scenario: &Scenario) -> anyhow::Result<Vec<Project>> {
-    let (mut files, mut projects, mut errors) = (HashMap::new(), Vec::new(), Vec::new());
-    for path in &options.projects {
-        let checked = Project::read(path, scenario).and_then(|project| {
+/// Names every file that is wrong, and not only the first. They follow the `projects` of an earlier ranking.
+fn read_projects(
+    options: &Options,
+    scenario: &Scenario,
+    mut projects: Vec<Project>,
+    by: Measure,
+) -> anyhow::Result<Vec<Project>> {
+    let lacks_a_cost =
+        |project: &Project| by == Measure::HoursPerCost && project.cost.is_none_or(|cost| cost <= 0.0);
+    let mut files = HashMap::<_, _>::from_iter(
+        projects.iter().map(|it| (it.name.clone(), "a project of the ranking".to_owned())),
+    );
+    let without = projects.iter().filter(|it| lacks_a_cost(it));
+    let mut errors =
+        Vec::from_iter(without.map(|it| format!("`{}`: --per-cost needs a `cost` over 0", it.name)));
+    for (path, read) in options.projects.iter().zip(Project::read_all(&options.projects, scenario)) {
+        let checked = read.and_then(|project| {
             let (file, name) = (path.display(), &project.name);
-            if let Some(other) = files.insert(name.clone(), path.display()) {
+            if let Some(other) = files.insert(name.clone(), file.to_string()) {
                 bail!("{file}: {other} is called `{name}` too; give each project a `name` of its own");
             }
             ensure!(
                 name != "base",
                 "{file}: `base` stands for the roads as they are; give the project another `name`"
             );
-            ensure!(
-                !options.per_cost || project.cost > Some(0.0),
-                "{file}: --per-cost needs a `cost` over 0"
-            );
+            ensure!(!lacks_a_cost(&project), "{file}: --per-cost needs a `cost` over 0");
             Ok(project)
         });
         checked.map_or_else(|error| errors.push(format!("{error:#}")), |project| projects.push(project));

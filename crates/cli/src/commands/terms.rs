@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use tidewarp::{Chain, Exit, Folder, Scenario};
 use tidewarp_assign::Elasticity;
 use tidewarp_import::{AllTrips, Provenance};
-use tidewarp_study::{Demand, Purpose, StudyRecord, Terms};
+use tidewarp_study::{Demand, Purpose, Ranking, StudyRecord, Terms};
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// The folder of a finished study
+    /// The folder of a finished study. Or that of a finished ranking, whose terms stand and whose iterations are not repeated
     dir: PathBuf,
     /// How many times the comparison is made, with other draws. Without this there are 5, doubled while the noise is large
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..=1000))]
@@ -43,9 +43,38 @@ pub struct Options {
     /// Keeps the plans and delays of every iteration in DIR/runs
     #[arg(long)]
     keep_iterations: bool,
+    /// Drives each iteration that is averaged once more, and keeps its links' volumes and times in DIR/runs
+    #[arg(long, requires = "iterations")]
+    count_iterations: bool,
 }
 
 impl Options {
+    /// The ranking that is to be followed, with its scenario, if the folder holds one.
+    pub fn ranking(&self) -> anyhow::Result<Option<(Ranking, Scenario)>> {
+        let folder = Folder::at(std::path::absolute(&self.dir)?);
+        let Some(ranking) = Ranking::to_follow(&folder).map_err(Exit::BadInput.mark())? else {
+            return Ok(None);
+        };
+        let given = [
+            ("seeds", self.seeds.is_some()),
+            ("first-seed", self.first_seed != 1),
+            ("iterations", self.iterations.is_some()),
+            ("region", self.region.is_some()),
+            ("budget", self.budget.is_some()),
+            ("elasticity", self.elasticity.is_some()),
+            ("sample-only", self.sample_only),
+            ("keep-iterations", self.keep_iterations),
+            ("count-iterations", self.count_iterations),
+        ];
+        if let Some((option, _)) = given.iter().find(|(_, is_given)| *is_given) {
+            return Err(Exit::BadInput.because(format!(
+                "--{option}: {} holds a ranking, whose own terms stand; give its study to judge by others",
+                self.dir.display()
+            )));
+        }
+        Ok(Some((ranking, Chain::scenario_in(&folder)?)))
+    }
+
     /// Gives the scenario that the projects are judged on, too.
     pub fn terms(&self) -> anyhow::Result<(Terms, Scenario)> {
         let folder = Folder::at(std::path::absolute(&self.dir)?);
@@ -69,6 +98,7 @@ impl Options {
             budget: self.budget.map(f64::from),
             region_minutes: self.region,
             keeps_iterations: self.keep_iterations,
+            counts_iterations: self.count_iterations,
             has_clones,
             is_thinned,
             copies: Some(Provenance::of(&scenario)?.copies).filter(|&copies| copies > 1.0),
@@ -76,6 +106,7 @@ impl Options {
                 Demand::Elastic(Elasticity { power, period_ms: 60_000 * self.elastic_minutes })
             }),
             study_folder: folder.path().into(),
+            follows_a_ranking: false,
             study,
         };
         Ok((terms, scenario))

@@ -41,6 +41,7 @@ mod pbf;
 mod ports;
 mod processes;
 mod ranking;
+mod ranking_sequels;
 mod recount;
 mod recovering;
 mod regions;

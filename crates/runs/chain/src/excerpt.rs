@@ -19,6 +19,7 @@ pub(crate) fn excerpt(shared: &Mutex<&mut Chain>, id: &str, table: &Table) -> Re
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
     let name = format!("{}-{}", lock().entry_of(id)?.name, table.name);
     check_name(&name)?;
+    lock().borrow(&name, id)?;
     let mut tries = 0;
     let parts = loop {
         let mut chain = lock();
@@ -48,5 +49,8 @@ pub(crate) fn excerpt(shared: &Mutex<&mut Chain>, id: &str, table: &Table) -> Re
     let mut chain = lock();
     let run = ChainedRun::of(chain.id(&name).to_string(), Summary::of_rows(&tables, &[part.digest]));
     let files = Some(Attachments::from([(attachment_key(&run.id, &table.name, 0), part.parquet)]));
-    chain.take_in(Done { name, run, tables, files, stopwatch: Stopwatch::start() }, true)
+    chain.take_in(
+        Done { name, fingerprint: id.into(), run, tables, files, stopwatch: Stopwatch::start() },
+        true,
+    )
 }

@@ -1,5 +1,6 @@
 //! A chain of runs, in which later ones read the tables of earlier ones.
 
+mod borrowing;
 mod cancelling;
 mod custody;
 mod exact_json;
@@ -81,6 +82,7 @@ pub struct Chain<'a> {
     most_bytes_sent: u64,
     /// What the chain's command writes at the top of the folder.
     outputs: Vec<String>,
+    lender: Option<borrowing::Lender>,
     /// For a chain that repeats another.
     expected: Option<repeating::Expected>,
     access: Access,
@@ -234,6 +236,7 @@ impl<'a> Chain<'a> {
         cancelling::watch(&folder, &interrupt);
         Ok(Self {
             expected: None,
+            lender: None,
             runs_at_start: record.runs.len(),
             stop_at: None,
             others_cpu_s: record.cpu_s,
@@ -361,7 +364,8 @@ impl<'a> Chain<'a> {
         }
         let record = Record::load(other)?;
         let entry = &record.runs[record.position(id)?];
-        let (files, name) = (entry.read(other)?, format!("{ADOPTED}{}", entry.name));
+        let (files, name) =
+            (entry.read(other)?, format!("{ADOPTED}{}", entry.name.trim_start_matches(ADOPTED)));
         let entry = Entry { name, place: Place::Folder(hash_of(&files)), ..entry.clone() };
         self.write_tables(&entry, &files)?;
         self.enter(entry)

@@ -111,6 +111,9 @@ pub struct Entry {
     /// A hash of the command's build and of the chain's overrides, which between them fix the rules. Earlier builds noted none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maker: Option<String>,
+    /// Of what it was asked to do, so that another chain can take it over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<String>,
     /// Its build's [`METHOD`].
     #[serde(default)]
     pub method: u32,

@@ -125,8 +125,9 @@ impl Chain<'_> {
         let mut borrowed = Vec::from_iter(lacking.iter().filter(|&it| it != id && self.has_discarded(it)));
         let recipes = lacking.iter().map(|id| self.recipe_of(id)).collect::<Result<Vec<_>>>()?;
         note(format_args!(
-            "The tables of {} are lost, so they are made again, with those of {} earlier runs.",
+            "The tables of {} {}, so they are made again, with those of {} earlier runs.",
             self.entry_of(id)?.name,
+            if self.has_discarded(id) { "were not kept" } else { "are lost" },
             lacking.len() - 1
         ));
         for (place, id) in lacking.iter().enumerate() {

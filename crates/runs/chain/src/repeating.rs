@@ -61,10 +61,12 @@ impl Expected {
 }
 
 impl Chain<'_> {
-    /// Whether this chain, or the one that it repeats, has finished a run of this name. Where a command may choose between runs
+    /// Whether this chain, or one that it repeats or borrows from, has finished a run of this name. Where a command may choose between runs
     /// that come to the same, it must keep to such a one.
     pub fn has_chosen(&self, name: &str) -> bool {
-        self.has_finished(name) || self.expected.as_ref().is_some_and(|it| it.runs.contains_key(name))
+        self.has_finished(name)
+            || self.lender.as_ref().is_some_and(|it| it.record.named(name).is_some())
+            || self.expected.as_ref().is_some_and(|it| it.runs.contains_key(name))
     }
 
     /// Succeeds only if every run has come out the same, but for those that an earlier release made by a method of its own.

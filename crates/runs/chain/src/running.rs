@@ -15,6 +15,7 @@ use tidewarp_run::outlook::shown;
 use tidewarp_run::sequential::EVENTS_IN_A_STEP;
 use tidewarp_run::{Cores, Task, Venue, hold};
 
+use crate::borrowing::fingerprint_of;
 use crate::record::{Attachments, Entry, METHOD, Place, check_name, copy_path, hash_of};
 use crate::remaking::{Held, Recipe};
 use crate::{Chain, ChainedRun, Share};
@@ -33,6 +34,7 @@ pub(crate) struct Errand<'a> {
     /// What later scenarios call it.
     id: String,
     pub held: Held,
+    fingerprint: String,
     scenario: Scenario,
     model: Box<dyn AnyModel>,
     venue: Venue,
@@ -44,6 +46,7 @@ pub(crate) struct Errand<'a> {
 
 pub(crate) struct Done {
     pub name: String,
+    pub fingerprint: String,
     pub run: ChainedRun,
     pub tables: Vec<Table>,
     /// Unless agents have them.
@@ -57,7 +60,8 @@ impl Errand<'_> {
     }
 
     pub(crate) fn carry_out(self, may_spread: bool) -> anyhow::Result<Done> {
-        let Self { name, id, scenario, model, venue, scratch, share, models, interrupt, .. } = self;
+        let Self { name, id, fingerprint, scenario, model, venue, scratch, share, models, interrupt, .. } =
+            self;
         let (spec, stopwatch) = (model.spec(), Stopwatch::start());
         let task = Task { scenario: &scenario, model, models, stopwatch: &stopwatch, interrupt: &interrupt };
         let cores = match (share, &venue) {
@@ -68,7 +72,14 @@ impl Errand<'_> {
         };
         let (mut summary, files) = venue.run_for_others(&id, scratch.as_ref(), cores, task)?;
         summary.cpu_s = stopwatch.agents_cpu_s.get().copied().unwrap_or(summary.cpu_s);
-        Ok(Done { name, run: ChainedRun::of(id, summary), tables: spec.tables, files, stopwatch })
+        Ok(Done {
+            name,
+            fingerprint,
+            run: ChainedRun::of(id, summary),
+            tables: spec.tables,
+            files,
+            stopwatch,
+        })
     }
 }
 
@@ -120,6 +131,7 @@ impl<'a> Chain<'a> {
         };
         self.recipes.insert(name.into(), recipe);
         self.forget_if_expired(name, inputs)?;
+        self.borrow(name, &fingerprint_of(&scenario))?;
         if let Some(finished) = self.finished(name)? {
             return Ok(Next::Finished(finished));
         }
@@ -139,6 +151,7 @@ impl<'a> Chain<'a> {
         inputs: &[&str],
         share: Share,
     ) -> anyhow::Result<Errand<'a>> {
+        let fingerprint = fingerprint_of(&scenario);
         let stays_here = matches!(share, Share::OneCore { .. }) && !self.is_on_cluster();
         let scenario = if stays_here {
             inputs.iter().try_for_each(|input| self.secure(input).and_then(|()| self.keep(input)))?;
@@ -159,19 +172,19 @@ impl<'a> Chain<'a> {
         let (id, held) = (self.id(name).to_string(), self.held_ids(inputs)?);
         shown().run = Some([name.into(), id.clone()]);
         let (name, models, interrupt) = (name.into(), self.models, self.interrupt.clone());
-        Ok(Errand { name, id, held, scenario, model, venue, scratch, share, models, interrupt })
+        Ok(Errand { name, id, held, fingerprint, scenario, model, venue, scratch, share, models, interrupt })
     }
 
     pub(crate) fn take_in(
         &mut self,
-        Done { name, run, tables, files, stopwatch }: Done,
+        Done { name, fingerprint, run, tables, files, stopwatch }: Done,
         is_beside_others: bool,
     ) -> anyhow::Result<ChainedRun> {
         self.others_cpu_s += stopwatch.agents_cpu_s.get().unwrap_or(&0.0);
         let place = files.as_ref().map_or(Place::Agents, |files| Place::Folder(hash_of(files)));
         let may_wait = (files.is_some() || is_beside_others) && self.unsaved.may_wait(files.is_some());
         self.unsaved.add(&run.id, files);
-        self.add(self.entry(&name, &run, tables, place))?;
+        self.add(Entry { fingerprint: Some(fingerprint), ..self.entry(&name, &run, tables, place) })?;
         if may_wait { Ok(run) } else { self.save().map(|()| run) }
     }
 
@@ -257,6 +270,7 @@ impl<'a> Chain<'a> {
             place,
             held_as: None,
             maker: Some(self.maker.clone()),
+            fingerprint: None,
             method: METHOD,
         }
     }

@@ -13,6 +13,7 @@ use tidewarp_run::models::AnyModel;
 use tidewarp_run::request::Engine;
 
 use crate::excerpt::excerpt;
+use crate::record::Entry;
 use crate::results_folder::run_into;
 use crate::{Chain, ChainedRun, running};
 
@@ -183,7 +184,7 @@ impl<'a> Chain<'a> {
     ) -> anyhow::Result<()> {
         let (most_even, solo) = (self.most_even()?, self.solo_limits());
         let mut room = Room { taken: [0; 2], most_even, solo, starting: Vec::new(), is_open: true };
-        let (earlier, chain, error) = (self.record.runs.len(), Mutex::new(&mut *self), OnceLock::new());
+        let (chain, error) = (Mutex::new(&mut *self), OnceLock::new());
         let (mut ids_by_place, (sender, receiver)) = (BTreeMap::new(), channel());
         std::thread::scope(|scope| {
             let (mut answers, mut going) = (Vec::new(), 0);
@@ -215,10 +216,17 @@ impl<'a> Chain<'a> {
             }
         });
         let ranks: HashMap<&String, usize> = ids_by_place.values().flatten().zip(0..).collect();
-        if self.record.runs.len() > earlier {
-            let first = self.record.runs.iter().position(|entry| ranks.contains_key(&entry.run.id));
-            let later = &mut self.record.runs[first.unwrap_or(earlier)..];
-            later.sort_by_cached_key(|entry| ranks.get(&entry.run.id).copied());
+        // An earlier command may have been stopped before it had saved their order.
+        let rank_of = |entry: &Entry| ranks.get(&entry.run.id).copied();
+        let mut own = Vec::from_iter(self.record.runs.iter().filter(|it| rank_of(it).is_some()).cloned());
+        own.sort_by_cached_key(rank_of);
+        if !self.had_finished() {
+            self.record
+                .runs
+                .iter_mut()
+                .filter(|it| rank_of(it).is_some())
+                .zip(own)
+                .for_each(|(old, new)| *old = new);
         }
         error.into_inner().map_or(Ok(()), Err)?;
         self.request.engine.job().is_some().then(|| self.save_runs()).transpose().map(drop)

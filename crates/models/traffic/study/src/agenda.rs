@@ -267,7 +267,7 @@ impl<'a> Cases<'a> {
     fn list(&self, chain: &Chain, agenda: &mut Agenda) -> usize {
         let mut offer = |place, (round, done, trips), first_run: &dyn Fn() -> String| {
             if agenda.known.insert(place) {
-                let is_new = !chain.has_finished(&first_run());
+                let is_new = !chain.has_chosen(&first_run());
                 agenda.waiting.insert((Urgency { is_new, round, done, trips: Reverse(trips) }, place));
                 agenda.repeated.extend((!is_new).then_some(place));
             }
@@ -281,7 +281,7 @@ impl<'a> Cases<'a> {
         }
         let (mut cases, mut all) = (vec![(Case::WholeBase, 0)], 0);
         for (project, trial) in self.trials.iter().enumerate() {
-            let round = trial.figures.len();
+            let round = trial.rounds.len();
             let mut draw = |extent: &Extent, area, seed: usize| {
                 let name = || self.starts[seed].cordon_name(&extent.name(area));
                 offer(Place::Cordon { project, area, seed }, (round, 0, u64::MAX), &name);

@@ -8,6 +8,7 @@ use tidewarp_assign::{Changes, CutOff, Equilibrium, Examination, FinishedRun, It
 
 use crate::demand::Responder;
 use crate::project::Project;
+use crate::recount::Count;
 use crate::regions::Strains;
 use crate::runner::SideRunner;
 use crate::sampled_queues::Queues;
@@ -30,6 +31,8 @@ pub struct Branch<'a> {
     /// What the terminal calls it.
     label: String,
     is_first: bool,
+    /// The first of the iterations that are driven again for their links' figures, if any are.
+    first_counted: Option<usize>,
     pub equilibrium: Equilibrium,
     pub responder: Responder,
     /// By the iterations that it had then.
@@ -81,11 +84,13 @@ impl<'a> Branch<'a> {
         let label = format!("{}, seed {}", project.map_or(&name, |it| &it.name), seed + 1);
         let (is_first, findings) = (seed == 0, BTreeMap::new());
         let responder = Responder::new(terms, start, project);
+        let first_counted = terms.iterations.filter(|_| terms.counts_iterations).map(|all| all / 2 + 1);
         let branch = Self {
             name,
             project,
             label,
             is_first,
+            first_counted,
             equilibrium,
             responder,
             findings,
@@ -95,7 +100,7 @@ impl<'a> Branch<'a> {
         let takes_runs = start.cordon().is_none()
             || chain.has_chosen(&branch.equilibrium.diversions_name())
             // A stretch keeps only its last iteration.
-            || !chain.has_chosen(&first_stretch) && (terms.keeps_iterations || needs_workers()?);
+            || !chain.has_chosen(&first_stretch) && (terms.keeps_iterations || terms.counts_iterations || needs_workers()?);
         Ok(if takes_runs {
             Self { pace: Pace::ByRuns(Some(start.clone().into())), ..branch }
         } else {
@@ -190,6 +195,9 @@ impl<'a> Branch<'a> {
             self.responder.respond(runner, search)?;
             if let [.., previous, last] = search.own_iterations() {
                 runner.discard_iteration(previous, last)?;
+            }
+            if self.first_counted.is_some_and(|first| number >= first) {
+                Count::of(search)?.keep(runner)?;
             }
         }
         let mut spent = Vec::new();

@@ -17,7 +17,7 @@ use crate::by_seed::BySeed;
 use crate::names::roads_of;
 use crate::project::Project;
 use crate::regions::{Area, Extent};
-use crate::rounds::Figure;
+use crate::rounds::Round;
 use crate::runner::ChainRunner;
 use crate::terms::{Effort, Terms};
 use crate::verdict::Verdict;
@@ -59,8 +59,8 @@ pub struct Trial<'a> {
     pub stage: Stage,
     /// See [`crate::rounds`]. While it is iterated, this is already when its round will end.
     pub clock: u64,
-    /// That of each round, with when it ended.
-    pub figures: Vec<(u64, Figure)>,
+    /// Those that have ended.
+    pub rounds: Vec<Round>,
 }
 
 pub enum Stage {
@@ -81,6 +81,9 @@ impl<'a> Cases<'a> {
         let scenario = runner.chain.scenario().clone();
         for run in terms.study.history.last().iter().flat_map(|last| [&last.plans, &last.loading]) {
             runner.chain.adopt(&Folder::at(&terms.study_folder), &run.id)?;
+        }
+        if terms.follows_a_ranking {
+            runner.chain.borrow_from(Folder::at(&terms.study_folder));
         }
         let roads = roads_of(&scenario)?;
         let mut cases = Self {
@@ -108,7 +111,7 @@ impl<'a> Cases<'a> {
                 cpu_s: 0.0,
                 stage: reach_minutes.map_or(Stage::Iterating, |it| Stage::Opening(Extent::first(name, it))),
                 clock: 0,
-                figures: Vec::new(),
+                rounds: Vec::new(),
             });
             if reach_minutes.is_none() {
                 runner.oversee(|overseer| cases.enter(overseer, place, Area::default()))?;
@@ -134,14 +137,22 @@ impl<'a> Cases<'a> {
         })
     }
 
-    /// Lets go of all runs, but for the routes that these searches last drove, and their times.
-    pub fn discard(&self, runner: &mut ChainRunner, spared: &[&Equilibrium]) -> Result<()> {
+    /// All the runs that it still has, but for the routes that these searches last drove, and their times.
+    pub fn last_runs(&self, spared: &[&Equilibrium]) -> Vec<&FinishedRun> {
         let areas = || self.trials.iter().flat_map(|trial| &trial.areas[trial.first_in_use()..]);
-        for Branch { equilibrium, .. } in self.base.iter().chain(areas().flat_map(Area::branches)) {
-            runner.discard(last_runs(equilibrium, spared.iter().any(|&it| std::ptr::eq(it, equilibrium))))?;
-        }
-        runner.discard(areas().flat_map(Area::cordons))?;
-        runner.discard(self.starts.iter().map(Equilibrium::plans).chain(self.hierarchies.values()))
+        let searches = self.base.iter().chain(areas().flat_map(Area::branches)).map(|it| &it.equilibrium);
+        let of_searches =
+            searches.flat_map(|search| last_runs(search, spared.iter().any(|&it| std::ptr::eq(it, search))));
+        of_searches
+            .chain(areas().flat_map(Area::cordons))
+            .chain(self.starts.iter().map(Equilibrium::plans))
+            .chain(self.hierarchies.values())
+            .collect()
+    }
+
+    /// Lets go of those.
+    pub fn discard(&self, runner: &mut ChainRunner, spared: &[&Equilibrium]) -> Result<()> {
+        runner.discard(self.last_runs(spared))
     }
 }
 

@@ -7,6 +7,8 @@ use tidewarp::{Chain, Folder, Time, note};
 use crate::cases::{BASE, Cases};
 use crate::changed_links::{ChangedLink, listing};
 use crate::project::Project;
+use crate::ranking::AsRanked;
+use crate::rounds::Round;
 use crate::runner::{ChainRunner, Overseer, check_own};
 use crate::study::State;
 use crate::terms::Terms;
@@ -32,6 +34,9 @@ pub struct Comparison {
     /// What its scenario's capacities are, over the study's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacities: Option<f64>,
+    /// If a ranking has judged the project.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub as_ranked: Option<AsRanked>,
     #[serde(flatten)]
     pub terms: Terms,
 }
@@ -85,11 +90,15 @@ impl Comparison {
         }
         note(format_args!("The project changes {}", listing(&self.project.changed_links)));
         let mut runner = ChainRunner::new(chain, self.terms.keeps_iterations);
-        let mut cases = Cases::new(&mut runner, &self.terms, &[(PROJECT.into(), &self.project)])?;
+        let name = self.as_ranked.as_ref().map_or(PROJECT, |it| &it.name);
+        let mut cases = Cases::new(&mut runner, &self.terms, &[(name.into(), &self.project)])?;
+        let is_clear = |rounds: &[Option<Round>], _| {
+            self.as_ranked.as_ref().zip(rounds[0]).is_some_and(|(ranked, last)| ranked.was_clear(last.effort))
+        };
         let save = |overseer: &mut Overseer, cases: &Cases, state| {
             Verdict::of(cases, 0).map_or(Ok(()), |it| self.save(overseer, it.cut_short(), state).map(drop))
         };
-        if let Err(error) = cases.judge(&mut runner, &|_, _| false, save) {
+        if let Err(error) = cases.judge(&mut runner, &is_clear, save) {
             return runner.fail_at_start(error);
         }
         let record = self.conclude(&mut runner, &cases)?;

@@ -31,6 +31,16 @@ impl<'a> Count<'a> {
         })
     }
 
+    /// Leaves in the folder each link's figures for the whole loading, and the waits at origins.
+    pub fn keep(&self, runner: &mut SideRunner) -> Result<()> {
+        let mut loading = self.loading.clone();
+        loading.overrides.extend(["output.tables=[link_stats]", "output.bin=24000h"].map(String::from));
+        let name = format!("{}-count", self.search.last_name());
+        let id = self.search.run(runner, &name, loading, &[self.plans])?.id;
+        let mut chain = runner.side.chain();
+        chain.keep(&id).and_then(|()| chain.keep_only_here(&id))
+    }
+
     /// `purpose` ends the run's name.
     pub fn read(
         &self,

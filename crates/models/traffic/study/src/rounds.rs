@@ -29,8 +29,16 @@ impl Figure {
     }
 }
 
-/// Given every project's figure so far, whether a narrower interval for one of them would tell its user nothing.
-pub type IsClear<'c> = &'c dyn Fn(&[Option<Figure>], usize) -> bool;
+#[derive(Clone, Copy)]
+pub struct Round {
+    /// When it ended, by its project's clock.
+    ended: u64,
+    pub effort: Effort,
+    pub figure: Figure,
+}
+
+/// Given every project's last round so far, whether a narrower interval for one of them would tell its user nothing.
+pub type IsClear<'c> = &'c dyn Fn(&[Option<Round>], usize) -> bool;
 
 impl<'a> Cases<'a> {
     /// Takes every decision for which all is known.
@@ -40,19 +48,24 @@ impl<'a> Cases<'a> {
                 self.trials[project].reached = Some(self.trials[project].wanted);
                 let verdict = self.verdict_of(project)?;
                 let trial = &mut self.trials[project];
-                trial.figures.push((trial.clock, Figure::of(&verdict)));
+                trial.rounds.push(Round {
+                    ended: trial.clock,
+                    effort: trial.wanted,
+                    figure: Figure::of(&verdict),
+                });
                 self.go_on_alone(overseer, project, verdict)?;
             }
         }
         while let Some(&now) = self.unweighed.first().filter(|&&moment| moment < self.horizon()) {
             self.unweighed.remove(&now);
-            let latest = |figures: &[(u64, Figure)]| figures.iter().rfind(|it| it.0 <= now).map(|it| it.1);
-            let figures = Vec::from_iter(self.trials.iter().map(|trial| latest(&trial.figures)));
+            let latest =
+                self.trials.iter().map(|trial| trial.rounds.iter().rfind(|it| it.ended <= now).copied());
+            let latest = Vec::from_iter(latest);
             for project in 0..self.trials.len() {
                 let trial = &self.trials[project];
                 let Stage::Resting(verdict) = &trial.stage else { continue };
                 // A region that is too small may be wrong, and not only unsure.
-                let is_worthwhile = |&lever: &Lever| lever == Lever::Reach || !is_clear(&figures, project);
+                let is_worthwhile = |&lever: &Lever| lever == Lever::Reach || !is_clear(&latest, project);
                 let levers = verdict.levers.iter().copied().filter(is_worthwhile);
                 if let Some(lever) = self.first_possible(project, levers).filter(|_| trial.clock <= now) {
                     self.trials[project].clock = now;

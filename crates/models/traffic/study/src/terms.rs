@@ -38,6 +38,9 @@ pub struct Terms {
     #[serde(default)]
     pub budget: Option<f64>,
     pub keeps_iterations: bool,
+    /// Whether each iteration that is averaged is driven again, for its links' volumes and times.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub counts_iterations: bool,
     /// Whether the study is of a sample, whose trips have been cloned for want of the whole table.
     #[serde(default)]
     pub has_clones: bool,
@@ -50,11 +53,14 @@ pub struct Terms {
     #[serde(default, skip_serializing_if = "Demand::is_fixed")]
     pub demand: Demand,
     pub study_folder: PathBuf,
+    /// Whether that is the folder of a ranking of the study, whose runs are taken over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follows_a_ranking: bool,
     pub study: StudyRecord,
 }
 
 /// What a project's verdict rests on.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
     /// The place of its area among those that it has had. Each reaches twice as far as the one before.
     pub area: usize,

@@ -75,6 +75,11 @@ impl Equilibrium {
         format!("{}diversions", self.prefix)
     }
 
+    /// Begins the names of its last iteration's runs.
+    pub fn last_name(&self) -> String {
+        format!("{}{:03}", self.prefix, self.iterations.len())
+    }
+
     /// The run that holds what its next stretch will read.
     pub fn stretch(&self) -> Option<&FinishedRun> {
         self.region.as_ref()?.stretch.as_ref()

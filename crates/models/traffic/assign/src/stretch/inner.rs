@@ -7,6 +7,7 @@ use anyhow::{Result, bail};
 use fixedbitset::FixedBitSet;
 use tidewarp_model::{EarlierRun, EarlierRuns, LpSet, Model, ModelSpec, Scenario, Table};
 use tidewarp_rows::{RowDigest, digest_without_asides};
+use tidewarp_sequential::{Oracle, Sequential};
 
 use super::on_kernel;
 use super::store::{Rows, Store};
@@ -40,16 +41,22 @@ impl<N: BaseNetwork> InnerRunner<N> {
         Self { store, starters, network: PhantomData }
     }
 
-    fn plan<M: Model>(&self, name: &str, scenario: &Scenario) -> Result<FinishedRun> {
+    fn is_dormant(&self, lps: &LpSet) -> bool {
+        self.starters.as_ref().is_some_and(|starters| lps.iter().all(|lp| !starters.contains(lp as usize)))
+    }
+
+    /// It lays out the whole network, unless it works `only_at_origins`.
+    fn plan<M: Model>(&self, name: &str, scenario: &Scenario, only_at_origins: bool) -> Result<FinishedRun> {
         let model = M::from_scenario(scenario)?;
-        let (outcome, rows) = tidewarp_sequential::run(&model)?;
-        Ok(self.keep(name, model.spec(), (outcome.totals, rows)))
+        let mut run = Oracle::with_dormant_tiles(&model, |lps| only_at_origins && self.is_dormant(lps))?;
+        while run.advance(u64::MAX)? {}
+        let rows = run.rows().iter_mut().map(std::mem::take).collect();
+        Ok(self.keep(name, model.spec(), (run.outcome().totals.clone(), rows)))
     }
 
     fn load(&self, name: &str, scenario: &Scenario) -> Result<FinishedRun> {
-        let (model, starters) = (ChoosingLoading::<N>::from_scenario(scenario)?, self.starters.as_ref());
-        let starts = |lps: &LpSet| starters.is_none_or(|it| lps.iter().any(|lp| it.contains(lp as usize)));
-        Ok(self.keep(name, model.spec(), on_kernel::run(model, |lps| !starts(lps))?))
+        let model = ChoosingLoading::<N>::from_scenario(scenario)?;
+        Ok(self.keep(name, model.spec(), on_kernel::run(model, |lps| self.is_dormant(lps))?))
     }
 
     fn keep(&self, name: &str, spec: ModelSpec, (totals, rows): (Vec<u64>, Vec<Vec<u64>>)) -> FinishedRun {
@@ -68,11 +75,13 @@ impl<N: BaseNetwork> Runner for InnerRunner<N> {
     fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> Result<FinishedRun> {
         let scenario = &Scenario { earlier_runs: EarlierRuns(Some(self.store.clone())), ..scenario };
         if Strain::<N>::accepts(scenario) {
-            self.plan::<Strain<N>>(name, scenario)
+            self.plan::<Strain<N>>(name, scenario, false)
         } else if Replanning::<N>::accepts(scenario) {
-            self.plan::<Replanning<N>>(name, scenario)
+            // Trips that share a tree are heard at their destination.
+            let has_trees = scenario.root()?.get("replanning").get("has_trees").or(false).flag()?;
+            self.plan::<Replanning<N>>(name, scenario, !has_trees)
         } else if Admission::<N>::accepts(scenario) {
-            self.plan::<Admission<N>>(name, scenario)
+            self.plan::<Admission<N>>(name, scenario, false)
         } else if ChoosingLoading::<N>::accepts(scenario) {
             self.load(name, scenario)
         } else {

@@ -74,9 +74,3 @@ pub fn write(runner: &mut ChainRunner, cases: &Cases, verdict: &mut Verdict) -> 
         rows.iter().map(|(zone, class, figures)| (as_text(zone), as_text(class), figures.map(rounded)));
     Ok(runner.chain.folder().write(TABLE, &csv_table(HEADINGS, rows))?)
 }
-
-/// For a ranking, which has no such table.
-pub fn discard(runner: &mut ChainRunner, cases: &Cases) -> Result<()> {
-    let projects = cases.trials.iter().flat_map(|trial| &trial.areas).flat_map(|area| &area.project);
-    runner.discard(cases.base.iter().chain(projects).filter_map(|branch| branch.responder.runs.last()))
-}

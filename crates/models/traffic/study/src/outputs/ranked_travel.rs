@@ -18,34 +18,22 @@ type ByClass<const N: usize> = Vec<(u32, [u64; N])>;
 
 /// That of one loading.
 pub struct Travel {
-    /// Real vehicles, by the link's number.
-    volumes: Vec<u32>,
     trips: ByClass<5>,
     speeds: ByClass<2>,
 }
 
 pub struct RankedSeed<'a> {
-    pub project: &'a Project,
-    pub seed: u32,
+    project: &'a Project,
+    seed: u32,
     /// The base, and then the project.
-    pub cases: [&'a Travel; 2],
+    cases: [&'a Travel; 2],
+    /// Each link where anything differs, with the real vehicles of both.
+    volumes: Vec<[u32; 3]>,
 }
 
 impl Travel {
-    pub fn new(
-        simulated: Vec<u32>,
-        expansion: f64,
-        (trips, speeds): (Vec<TripGroup>, Vec<SpeedGroup>),
-    ) -> Self {
-        Self {
-            volumes: simulated.into_iter().map(|it| (expansion * f64::from(it)).round() as u32).collect(),
-            trips: over_origins(&trips, |_| 0),
-            speeds: over_origins(&speeds, SpeedGroup::whole_kph),
-        }
-    }
-
-    fn volume(&self, link: u32) -> u32 {
-        self.volumes.get(link as usize).copied().unwrap_or(0)
+    pub fn new((trips, speeds): (Vec<TripGroup>, Vec<SpeedGroup>)) -> Self {
+        Self { trips: over_origins(&trips, |_| 0), speeds: over_origins(&speeds, SpeedGroup::whole_kph) }
     }
 }
 
@@ -65,24 +53,35 @@ pub fn write_ranked_travel(folder: &Writer, seeds: &[RankedSeed]) -> Result<()> 
     write_batches(folder, SPEED_SUMS, seeds.iter().flat_map(|it| it.sums(SpeedGroup::SUMS, |it| &it.speeds)))
 }
 
-impl RankedSeed<'_> {
+impl<'a> RankedSeed<'a> {
+    /// Given both cases' simulated vehicles, by the link's number.
+    pub fn new(
+        project: &'a Project,
+        seed: u32,
+        cases: [&'a Travel; 2],
+        simulated: [Vec<u32>; 2],
+        expansion: f64,
+    ) -> Self {
+        let real = |case: usize, link: u32| {
+            (expansion * f64::from(simulated[case].get(link as usize).copied().unwrap_or(0))).round() as u32
+        };
+        let all = (0..simulated[0].len().max(simulated[1].len()) as u32)
+            .map(|link| [link, real(0, link), real(1, link)]);
+        let volumes =
+            all.filter(|[link, base, own]| base != own || project.changes.contains_key(link)).collect();
+        Self { project, seed, cases, volumes }
+    }
+
     fn keys<Row>(&self, rows: &[Row]) -> Columns {
         vec![column("project_name", rows, |_| &*self.project.name), column("seed", rows, |_| self.seed)]
     }
 
-    /// Only of the links where anything differs.
     fn volumes(&self) -> Columns {
-        let [base, project] = self.cases;
-        let differs = |&link: &u32| {
-            base.volume(link) != project.volume(link) || self.project.changes.contains_key(&link)
-        };
-        let links = Vec::from_iter((0..base.volumes.len().max(project.volumes.len()) as u32).filter(differs));
-        let mut columns = self.keys(&links);
-        columns.extend([
-            column("link", &links, |&link| link),
-            column(BASE, &links, |&link| base.volume(link)),
-            column(PROJECT, &links, |&link| project.volume(link)),
-        ]);
+        let mut columns = self.keys(&self.volumes);
+        columns.extend(
+            [("link", 0), (BASE, 1), (PROJECT, 2)]
+                .map(|(name, at)| column(name, &self.volumes, |row| row[at])),
+        );
         columns
     }
 

@@ -10,10 +10,11 @@ mod rules;
 mod signals;
 mod toll_roads;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use editor::Editor;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tidewarp::{Scenario, ScenarioError, Setting, Time};
 use tidewarp_assign::Changes;
@@ -137,6 +138,14 @@ impl Project {
             confirmed,
             doubts,
         })
+    }
+
+    /// Each of these files, a few at a time. One takes seconds and hundreds of megabytes in a large network.
+    pub fn read_all(paths: &[PathBuf], scenario: &Scenario) -> Vec<Result<Self>> {
+        const AT_ONCE: usize = 4;
+        let read =
+            |some: &[PathBuf]| Vec::from_par_iter(some.par_iter().map(|path| Self::read(path, scenario)));
+        paths.chunks(AT_ONCE).flat_map(read).collect()
     }
 
     /// What a comparison must say of the scenario's network and demand.

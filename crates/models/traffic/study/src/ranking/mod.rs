@@ -2,19 +2,21 @@
 
 mod order;
 mod outputs;
+mod sequel;
 mod travel;
 
 use anyhow::Result;
 pub use order::Measure;
 use order::Order;
 pub use outputs::{OUTPUTS, RankingRecord, write_page};
+pub use sequel::AsRanked;
 use serde::{Deserialize, Serialize};
 use tidewarp::Chain;
 
 use crate::cases::Cases;
 use crate::earlier_work;
 use crate::project::Project;
-use crate::rounds::Figure;
+use crate::rounds::Round;
 use crate::runner::{ChainRunner, Overseer};
 use crate::study::State;
 use crate::terms::Terms;
@@ -30,6 +32,11 @@ pub struct Ranking {
     pub sums_travel: bool,
 }
 
+/// That of the project in this place among the user's.
+fn name_for_runs(place: usize) -> String {
+    format!("project-{}", place + 1)
+}
+
 impl Ranking {
     pub(crate) fn carry_out(&self, mut chain: Chain) -> Result<()> {
         if earlier_work::is_one(&chain)? {
@@ -43,9 +50,11 @@ impl Ranking {
             }
         }
         let mut runner = ChainRunner::new(chain, self.terms.keeps_iterations);
-        let named = Vec::from_iter((1..).map(|number| format!("project-{number}")).zip(&self.projects));
+        let named = Vec::from_iter((0..).map(name_for_runs).zip(&self.projects));
         let mut cases = Cases::new(&mut runner, &self.terms, &named)?;
-        let is_clear = |figures: &[Option<Figure>], project| Order::of(self, figures).is_clear(project);
+        let is_clear = |rounds: &[Option<Round>], project| {
+            Order::of(self, &Vec::from_iter(rounds.iter().map(|it| it.map(|it| it.figure)))).is_clear(project)
+        };
         let save = |overseer: &mut Overseer, cases: &Cases, state| {
             outputs::save(self, overseer, cases, state).map(drop)
         };
@@ -58,8 +67,7 @@ impl Ranking {
             }
             travel::record(self, &mut runner, &cases)?;
         }
-        crate::demand::zones::discard(&mut runner, &cases)?;
-        cases.discard(&mut runner, &[])?;
+        sequel::keep_last_routes(&mut runner, &cases)?;
         runner
             .oversee(|overseer| outputs::save(self, overseer, &cases, State::Finished))?
             .finish(runner.chain)

@@ -52,7 +52,7 @@ pub struct RankingRecord {
 
 #[derive(Serialize, Deserialize)]
 pub struct Ranked {
-    project: String,
+    pub(super) project: String,
     rank: usize,
     best_rank: usize,
     worst_rank: usize,
@@ -62,6 +62,9 @@ pub struct Ranked {
     hours_per_cost: Option<Interval>,
     changes: Vec<ChangedLink>,
     warnings: Vec<String>,
+    /// What it has had, one after another.
+    #[serde(default)]
+    pub(super) rounds: Vec<Effort>,
     /// `None` until it has had an iteration.
     #[serde(flatten)]
     verdict: Option<Verdict>,
@@ -92,6 +95,7 @@ pub(super) fn save(
             settled,
             cost: project.cost,
             hours_per_cost: verdict.as_ref().and_then(|it| per_cost(it.benefit(), project.cost)),
+            rounds: cases.trials[index].rounds.iter().map(|it| it.effort).collect(),
             changes: project.changed_links.clone(),
             warnings: verdict.iter().flat_map(Verdict::warnings).collect(),
             verdict,

@@ -20,7 +20,7 @@ pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Resul
     let (mut branches, mut pairs) = (BTreeMap::new(), Vec::new());
     for (index, project) in asked.projects.iter().enumerate() {
         let effort = cases.effort(index).context("a project has had no iteration")?;
-        let own = format!("project-{}", index + 1);
+        let own = super::name_for_runs(index);
         let has_own_base = cases.trials[index].areas[effort.area].region.is_some();
         let base = if has_own_base { format!("{BASE}-of-{own}") } else { BASE.into() };
         let [bases, projects] = cases.pair(index, effort.area);
@@ -43,14 +43,25 @@ pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Resul
         let id = count(runner, name, branch, loading.clone(), sums)?.id;
         let run = runner.side.chain().fetch(&id)?;
         let counted = Counted { run, trips: trips.as_ref(), has_speeds: is_imported, zones: &zones };
-        let travel = Travel::new(counted.volumes(), cases.expansion, counted.groups(&Default::default()));
-        runner.side.chain().keep_only_here(&id).map(|()| travel)
+        let travel = Travel::new(counted.groups(&Default::default()));
+        runner.side.chain().keep_only_here(&id).map(|()| (id, travel))
     })?;
     let travels = BTreeMap::from_iter(branches.keys().zip(&travels));
-    let seeds = pairs.iter().map(|(project, seed, names)| RankedSeed {
-        project,
-        seed: *seed,
-        cases: names.each_ref().map(|name| travels[name]),
-    });
-    write_ranked_travel(runner.chain.folder(), &Vec::from_iter(seeds))
+    // The volumes of all loadings together would not fit in memory.
+    let mut seeds = Vec::new();
+    for (project, seed, names) in &pairs {
+        let mut volumes = |name| {
+            let run = runner.chain.fetch(&travels[name].0)?;
+            anyhow::Ok(Counted { run, trips: None, has_speeds: false, zones: &zones }.volumes())
+        };
+        let volumes = [volumes(&names[0])?, volumes(&names[1])?];
+        seeds.push(RankedSeed::new(
+            project,
+            *seed,
+            names.each_ref().map(|name| &travels[name].1),
+            volumes,
+            cases.expansion,
+        ));
+    }
+    write_ranked_travel(runner.chain.folder(), &seeds)
 }
