@@ -43,6 +43,8 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [trading-cores](trading-cores.md) | Why do 32 workers on 32 cores wait for a fifth of the time? |
 | [foresight](foresight.md) | What does a study's last loading foretell of the next? |
 | [hops](hops.md) | What does a hop between machines cost, and how much of that is ours? |
+| [where time goes](where-time-goes.md) | What do 100 machines do during a night and a study, and how far is that from their limit? |
+| [walls](walls.md) | Can compact regions follow the rush? |
 | [night-time](night-time.md) | Which of a dozen ways to shorten the night gained anything? |
 | [worker-life](worker-life.md) | How can a worker's process serve again, with nothing of its past? |
 | [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |
@@ -78,6 +80,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
 | [queue](queue.md) | Where do runs wait, and how many should go at once? |
+| [priorities](priorities.md) | How does an urgent run get the machines, with nobody's work lost? |
 | [catalog](catalog.md) | Where are users' decisions kept, for any number of runs? |
 | [going-through-again](going-through-again.md) | What may `resume` change in a study, and which of a cluster's runs are the study's own? |
 | [order-of-cancels](order-of-cancels.md) | In which order do commands take effect, if no clock can be trusted? |
@@ -147,13 +150,16 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [hidden-queues](hidden-queues.md) | How does a study find a queue that hangs on a saving of seconds, or know that it has not? |
 | [sight-through-junctions](sight-through-junctions.md) | How are the hours found when the way round crosses a junction, and what is said of a near tie? |
 | [fans](fans.md) | How do forty million trips search in a minute? |
+| [quick-starts](quick-starts.md) | What does each machine do before a study's run has its first event? |
 | [district-hierarchy](district-hierarchy.md) | How can a hundred machines build one hierarchy? |
 | [hierarchy](hierarchy.md) | What replaces the fans' sweeps, and where should a large study start? |
 | [trees](trees.md) | How do the trips between zones find their routes, with tolls or without? |
 | [sparing-choice](sparing-choice.md) | Why did the city lock up, and what keeps it moving? |
+| [round-the-jams](round-the-jams.md) | Must a large study drive all its trips at every level of storage? |
 | [cheap-loadings](cheap-loadings.md) | Why did a study's loading cost 3.6 plain runs, and start so late? |
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
 | [lost-inputs](lost-inputs.md) | What does a study do when an input is lost? |
+| [storms](storms.md) | Why did a hundred small runs keep unseating the coordinator? |
 | [stretches](stretches.md) | How does a region iterate without laying out the whole network three times an iteration? |
 | [own-pace](own-pace.md) | How do projects go on without waiting for each other, and still give one result? |
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
@@ -166,6 +172,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [sumo-comparison](sumo-comparison.md) | Does an independent simulator agree? |
 | [spare-cores](spare-cores.md) | How does one comparison use a whole machine? |
 | [ranking](ranking.md) | How do many projects share a base, and what does a deadline leave? |
+| [activitysim](activitysim.md) | How does a row that is half a car, or ten, get its own result? |
 | [calibration](calibration.md) | How is a demand fitted to counts when queues move the routes? |
 | [what-a-sample-cannot-tell](what-a-sample-cannot-tell.md) | What is said where a sample cannot tell a real queue from chance? |
 | [like-against-like](like-against-like.md) | Which queues are news, and whose are they? |

@@ -29,6 +29,7 @@ class EngineOptions(AccessOptions, total=False):
     sequential: bool
     memory: str
     copies: int
+    priority: Literal["low", "normal", "urgent"]
     checkpoint_interval: str
     no_report: bool
 
@@ -103,6 +104,8 @@ class ImportOptions(TypedDict, total=False):
     profile: Sequence[float]
     modes: Sequence[str]
     depart_unit: Literal["hours", "minutes", "seconds", "clock"]
+    depart_periods: str
+    occupancies: Mapping[str, float]
     day: str
     vot: float
     demand_scale: float

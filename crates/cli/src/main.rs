@@ -6,8 +6,8 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Response,
-    Strain, Stretch,
+    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Jams, Loading, Replanning,
+    Response, Strain, Stretch,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -25,6 +25,8 @@ fn main() -> ExitCode {
         .with::<Contraction<Imported>>()
         .with::<Cordon<City>>()
         .with::<Cordon<Imported>>()
+        .with::<Jams<City>>()
+        .with::<Jams<Imported>>()
         .with::<Strain<City>>()
         .with::<Strain<Imported>>()
         .with::<Replanning<City>>()

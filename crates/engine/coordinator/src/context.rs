@@ -20,6 +20,8 @@ pub struct JobContext<'a> {
     pub now: Duration,
     /// Whether to check on the machines and on deadlines.
     pub is_review_due: bool,
+    /// How many machines the coordinator itself polls, in a round of each run that is at work.
+    pub machines_polled: usize,
     /// Epochs are claimed one at a time, so that agents hear of them in order.
     pub may_claim: bool,
     /// Whether its agent has already given way to another since it last helped to save a checkpoint.
@@ -50,7 +52,9 @@ pub enum JobEvent {
     Searched(Search),
     /// The coordinator is about to build the run's model and start it.
     Attempt,
-    /// The run has workers on these machines.
+    /// The run has got going on other machines, and so can no longer harm the coordinator's.
+    Cleared,
+    /// The run has workers on these machines, or is about to.
     Started {
         demand: Demand,
         settings: Settings,
@@ -85,6 +89,8 @@ pub enum JobEvent {
     Done,
     /// The run goes back to the queue, until it can have its machines to itself.
     CrowdedOut,
+    /// The run goes back to the queue, for one of a higher priority.
+    GaveWay,
     Repaired,
     RepairFailed(EpochEnd),
     GaveUp(Refusal),

@@ -13,6 +13,7 @@ use super::cut_schedule::CutSchedule;
 use super::members::Members;
 use super::planning::Plan;
 use super::publication::{Copies, Publication, senders};
+use super::queue::GiveWay;
 use super::recovery::EpochPlan;
 use super::roster::Roster;
 use super::rounds::Rounds;
@@ -197,6 +198,35 @@ impl Epoch {
     /// Whether it has lasted long enough for a worker to have timed out.
     pub fn may_have_timed_out(&self, now: Duration) -> bool {
         now >= self.began + self.worker_timeout
+    }
+
+    /// By the coordinator itself, in each round.
+    pub fn machines_polled(&self) -> usize {
+        let children = self.members.tree.children(None).len();
+        if matches!(self.phase, Phase::Running(_)) {
+            children.min(self.members.audience.regulars.len())
+        } else {
+            0
+        }
+    }
+
+    /// Says whether it can be ended now. If its workers are running, it ends itself at a checkpoint. A lone worker may do all its
+    /// work while it builds its tiles, and its agent pauses it meanwhile.
+    pub fn give_way(&mut self, why: GiveWay) -> bool {
+        match &self.phase {
+            Phase::Loading { rounds, .. } => self.has_opened() && (rounds.workers > 1 || why.needs_memory),
+            Phase::Running(_) => {
+                self.members
+                    .change
+                    .get_or_insert_with(|| EpochEnd::Leave(format!("it gives way to run {}", why.to)));
+                false
+            }
+            Phase::RepairOnly | Phase::Changing(_) | Phase::Failed { .. } => false,
+        }
+    }
+
+    pub fn is_loading(&self) -> bool {
+        matches!(self.phase, Phase::Loading { .. })
     }
 
     pub fn next_poll(&self) -> Option<Duration> {
@@ -398,8 +428,11 @@ impl Epoch {
                 && roster.held_by(machine, run).is_some()
                 && !self.search.has_seen(machine, run, roster)
         };
+        // No link can be to blame if one machine is left loading from the start, as it may be for minutes.
+        let is_left_alone = matches!((&self.phase, &self.saving), (Phase::Loading { ready, .. }, Saving::Idle)
+            if !is_fetching && ready.len() + 1 == self.members.tree.members.len());
         self.members.probe(
-            stall > timing::SUSPICIOUS_STALL,
+            stall > timing::SUSPICIOUS_STALL && !is_left_alone,
             has_work.then_some(&self.manifest),
             may_lend,
             context,
@@ -464,6 +497,7 @@ mod tests {
         let context = &mut JobContext {
             now: Duration::ZERO,
             is_review_due: false,
+            machines_polled: 0,
             may_claim: true,
             has_had_turn: false,
             budget_bytes: 0,

@@ -56,6 +56,7 @@ mod rounds_tests;
 mod search;
 mod slack;
 mod stage;
+mod status;
 mod submissions;
 mod succession;
 mod telemetry;
@@ -119,6 +120,8 @@ pub struct Coordinator {
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
+    /// The machines that were last asked for receipts, whichever the runs.
+    asked_for_receipts: Vec<Address>,
     /// The runs that are being submitted again, each with the ticket that those tries share.
     repeats: BTreeMap<RunId, tidewarp_catalog::Ticket>,
     /// The hosts that run etcd's members. An operator's etcd has none.
@@ -134,6 +137,8 @@ pub struct Coordinator {
     earlier_shortages: Shortages,
     /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
+    /// See [`JobContext::machines_polled`].
+    machines_polled: usize,
     /// Since its load was last noted.
     messages: u64,
 }
@@ -171,6 +176,7 @@ impl Coordinator {
             next_look_at_groups: now,
             requests: Vec::new(),
             confirmations: Vec::new(),
+            asked_for_receipts: Vec::new(),
             repeats: BTreeMap::new(),
             voters: Vec::new(),
             answers: Vec::new(),
@@ -178,6 +184,7 @@ impl Coordinator {
             calm: attempts::Calm::new(now),
             earlier_shortages: Shortages::new(),
             is_review_due: true,
+            machines_polled: 0,
             messages: 0,
         };
         coordinator.read_clock(now);
@@ -304,6 +311,7 @@ impl Coordinator {
     }
 
     pub fn note_load(&mut self, cpu_ns: u64) {
+        self.succession.note_load(cpu_ns);
         let messages = std::mem::take(&mut self.messages);
         for &run in self.jobs.keys() {
             self.telemetry.entry(run).or_default().note_load(cpu_ns, messages);
@@ -359,6 +367,8 @@ impl Coordinator {
         let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.due_since(), run)));
         turns.extend(self.repairs.survey.iter().map(|it| (it.stage.due_since(), it.history.run)));
         turns.sort_unstable();
+        self.machines_polled =
+            self.jobs.values().filter_map(|it| it.stage.active()).map(|it| it.machines_polled()).sum();
         for (_, run) in turns {
             self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
         }
@@ -473,7 +483,13 @@ impl Coordinator {
         self.queue.at_end = at_end.map(Entry::run).collect();
         for entry in self.record.unfinished().filter(|entry| entry.is_at_work()) {
             if self.queue.turn(entry.run()) == Turn::Queued {
-                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, Vec::new());
+                let loading = self
+                    .roster
+                    .known()
+                    .filter(|it| self.roster.is_loading(it, entry.run()))
+                    .cloned()
+                    .collect();
+                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, loading);
             }
         }
         let idle = self.record.unfinished().filter(|entry| !self.jobs.contains_key(&entry.run()));
@@ -483,7 +499,7 @@ impl Coordinator {
             let short_since = self.earlier_shortages.remove(&entry.saved);
             self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
         }
-        for entry in self.queue.serve(queued, &mut self.record, &Pool::of(&self.roster)) {
+        for entry in self.queue.serve(now, queued, &mut self.record, &Pool::of(&self.roster)) {
             self.start_run(now, Job::new(now, entry.history, Intent::Continue));
         }
     }
@@ -562,6 +578,7 @@ impl Coordinator {
             is_review_due,
             has_had_turn,
             budget_bytes: self.budget_bytes,
+            machines_polled: self.machines_polled,
             may_claim,
             record,
             recorded,
@@ -596,6 +613,7 @@ impl Coordinator {
             JobEvent::FoundPieces => self.repairs.note_pieces_found(run),
             JobEvent::Searched(search) => self.repairs.note_search(run, search),
             JobEvent::Attempt => attempts::note(&mut self.record, run),
+            JobEvent::Cleared => attempts::forget(&mut self.record, run),
             JobEvent::Started { demand, settings, allotment, machines } => {
                 self.queue.start(run, demand, &settings, Some(allotment), machines)
             }
@@ -647,10 +665,12 @@ impl Coordinator {
             }
             JobEvent::Failed => self.roster.detector.failures += 1,
             JobEvent::Done => _ = self.end_job(run),
-            JobEvent::CrowdedOut => {
+            JobEvent::CrowdedOut | JobEvent::GaveWay => {
                 self.end_job(run);
                 self.settle(run);
-                self.queue.keep_apart(run);
+                if matches!(event, JobEvent::CrowdedOut) {
+                    self.queue.keep_apart(run);
+                }
                 self.requeue(run);
             }
             JobEvent::Repaired => {

@@ -41,8 +41,8 @@ pub struct Worker {
     ledger: FrameLedger,
     pacer: Pacer,
     budget: Budget,
-    /// Those that share its cores, itself among them.
-    workers_here: usize,
+    /// See [`Assignment::busy_threads`].
+    busy_threads: usize,
     /// The sweep under way.
     sweep: Option<Sweep>,
     /// The tiles that are to leave once they have finished a tick that is run for good.
@@ -64,6 +64,7 @@ impl Worker {
     /// Loads the worker's tiles.
     pub fn new(assignment: Assignment, catalog: &Catalog, host: &mut impl Host) -> Result<Self, String> {
         let workers_here = assignment.local_workers().len() + assignment.workers_beside as usize;
+        let busy_threads = assignment.busy_threads();
         let Assignment { worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
         let spec = simulation.spec();
@@ -78,8 +79,17 @@ impl Worker {
         if let Some(bytes) = host.machine_bytes() {
             budget.fit_machine(bytes, workers_here);
         }
+        let mut refusal = None;
         match saved_tiles {
-            None => own.iter().for_each(|&tile| kernel.create(tile, &mut HostClock(host))),
+            None => {
+                for &tile in &own {
+                    refusal = budget.refuse_more_tiles(kernel.footprint());
+                    if refusal.is_some() {
+                        break;
+                    }
+                    kernel.create(tile, &mut HostClock(host));
+                }
+            }
             Some(tiles) => {
                 for tile in tiles {
                     let tile = tile.into_bytes().map_err(|error| error.to_string())?;
@@ -87,9 +97,14 @@ impl Worker {
                 }
             }
         }
-        if kernel.tiles() != own.len() {
-            return Err(format!("worker {id} was given {} of its {} tiles", kernel.tiles(), own.len()));
-        }
+        let (built, all) = (kernel.tiles(), own.len());
+        let notice = match refusal {
+            Some(excess) => Notice::NoRoom(format!(
+                "no room: worker {id} {excess}, with only {built} of its {all} tiles built; add workers or raise --memory"
+            )),
+            None if built != all => return Err(format!("worker {id} was given {built} of its {all} tiles")),
+            None => Notice::Ready,
+        };
         kernel.commit(gvt);
         Ok(Self {
             id,
@@ -99,7 +114,7 @@ impl Worker {
             budget,
             recorder: Recorder::new(machine_of_worker.len()),
             spec,
-            workers_here,
+            busy_threads,
             sweep: None,
             late_tiles: Vec::new(),
             is_watchful: false,
@@ -107,8 +122,8 @@ impl Worker {
             counters: Counters::default(),
             measured_at: gvt,
             undone: 0,
-            failed: false,
-            outputs: [WorkerOutput::Notice(Notice::Ready)].into(),
+            failed: built != all,
+            outputs: [WorkerOutput::Notice(notice)].into(),
         })
     }
 
@@ -315,7 +330,7 @@ impl Worker {
     fn measure(&mut self, gvt: Time, host: &mut impl Host) -> Measurement {
         self.count_activity();
         let (sample, (rss_bytes, peak_rss_bytes)) = (host.sample(), host.resident_bytes());
-        self.is_watchful = self.workers_here <= sample.cores as usize;
+        self.is_watchful = self.busy_threads <= sample.cores as usize;
         self.counters.worker_cpu_ns += sample.cpu_ns;
         self.counters.peak_worker_rss_bytes = peak_rss_bytes;
         let (spans, worked) =

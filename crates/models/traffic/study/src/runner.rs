@@ -90,11 +90,6 @@ impl<'a> ChainRunner<'a> {
         self.oversee(|overseer| overseer.discard(runs))
     }
 
-    /// Lets go of what an iteration no longer needs once the next one is done.
-    pub fn discard_iteration(&mut self, iteration: &Iteration, next: &Iteration) -> Result<()> {
-        self.discard(spent(iteration, next))
-    }
-
     /// As [`Chain::side_by_side`]. The digest takes their runs in the items' order.
     pub fn side_by_side<T: Send, R: Send>(
         &mut self,
@@ -186,13 +181,8 @@ impl SideRunner<'_, '_, '_, '_> {
     }
 
     pub fn discard_iteration(&mut self, iteration: &Iteration, next: &Iteration) -> Result<()> {
-        self.discard(spent(iteration, next))
+        self.discard(iteration.spent_after(next))
     }
-}
-
-fn spent<'i>(iteration: &'i Iteration, next: &'i Iteration) -> impl Iterator<Item = &'i FinishedRun> {
-    let runs = [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
-    runs.into_iter().chain(&next.patient).filter(|&run| *run != next.plans)
 }
 
 /// What a plain loading of an iteration's routes must give. Its rows are others if the iteration's own had choice.

@@ -217,14 +217,14 @@ impl Study {
             let damping = steps_taken.get(history.len()).copied().unwrap_or(damping);
             let is_own = !runner.chain.has_finished(&equilibrium.next_names()[0]);
             let iteration = equilibrium.iterate(runner, damping)?.clone();
-            pace.end_iteration(is_own);
+            pace.end_iteration(is_own && iteration.drove_all());
             let is_anothers = |it: &Iteration| runner.chain.is_another_builds(&it.next_plans().id);
             if !is_anothers(&iteration) && history.last().is_some_and(is_anothers) {
                 note(format_args!(
                     "An earlier build began this study. It goes on from its last routes, by the present method."
                 ));
             }
-            history.last().map(|previous| runner.discard_iteration(previous, &iteration)).transpose()?;
+            runner.discard(equilibrium.spent())?;
             let line = describe(&iteration, expansion);
             history.push(iteration);
             let is_last = self.ends_with(history, &runner.chain)?;
@@ -265,7 +265,7 @@ impl Study {
             true => ("last loading".into(), 0.0),
             false => (
                 format!("iteration {}", history.len() + 1),
-                iterations_left(&trend, self.goal, self.most_iterations),
+                iterations_left(history, self.goal, self.most_iterations),
             ),
         };
         let figures = [("gap", trend.gaps().last().copied()), ("margin of the hours", trend.margin_share())];
@@ -281,7 +281,7 @@ impl Study {
     fn ends_with(&self, history: &[Iteration], chain: &Chain) -> Result<bool> {
         let Some(iteration) = history.last() else { return Ok(false) };
         Ok(match chain.name_after(&iteration.next_plans().id)? {
-            Some(next) => !next.ends_with("loading"),
+            Some(next) => !next.starts_with(&format!("{:03}-", history.len() + 1)),
             None => self.ending(history).is_some() || chain.has_begun_into(FINAL, &iteration.plans.id),
         })
     }
@@ -392,6 +392,9 @@ pub fn describe(iteration: &Iteration, expansion: f64) -> String {
     let storage_percent = iteration.storage_percent;
     let remarks = [
         (unfinished > 0).then(|| format!("  {unfinished} unfinished")),
+        iteration
+            .trips_near_jams
+            .map(|trips| format!("  driving only the {} trips near jams", expanded(trips, expansion))),
         (turns > 0).then(|| format!("  {turns} turned off at forks")),
         iteration.is_locked_up().then(|| "  locked up".into()),
         iteration

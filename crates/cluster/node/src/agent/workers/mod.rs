@@ -152,6 +152,21 @@ impl Workers {
         pids.filter_map(usage).collect()
     }
 
+    /// One that is making something for the machine's shelf goes on meanwhile, since the run that it gives way to may wait for that.
+    pub(crate) fn pause(&self, epoch: EpochId, is_paused: bool) {
+        use rustix::process::{Pid, Signal, kill_process};
+        let Some(group) = self.groups.get(&epoch) else { return };
+        for (&pid, &(_, worker)) in self.agent.worker_pids.lock().iter().filter(|(_, it)| it.0 == epoch) {
+            let signal = if is_paused && !group.process.supply.is_making(worker) {
+                Signal::STOP
+            } else {
+                Signal::CONT
+            };
+            // If it has just ended, that is reported in its own way.
+            Pid::from_raw(pid as i32).map(|pid| kill_process(pid, signal));
+        }
+    }
+
     pub(crate) fn stop(&mut self, epoch: EpochId, has_failed: bool) {
         if let Reach::Relay(doors, _) = &self.site.reach {
             doors.close(epoch);
@@ -161,10 +176,9 @@ impl Workers {
         }
     }
 
-    fn layout_for(&self, workers: Range<WorkerId>, beside: u32) -> io::Result<Layout> {
+    fn layout_for(&self, workers: Range<WorkerId>, busy_threads: usize) -> io::Result<Layout> {
         let has_other_runs = !self.groups.is_empty();
-        let is_crowded =
-            has_other_runs || workers.len() + beside as usize > std::thread::available_parallelism()?.get();
+        let is_crowded = has_other_runs || busy_threads > std::thread::available_parallelism()?.get();
         Ok(Layout { first_worker: workers.start, workers: workers.len(), is_crowded })
     }
 
@@ -172,15 +186,15 @@ impl Workers {
         let go = Go::default();
         let (segment, rendezvous) = match &self.site.reach {
             Reach::Local(folder) => {
-                let layout =
-                    self.layout_for(0..assignment.machines.iter().map(|&(_, workers)| workers).sum(), 0)?;
+                let workers = assignment.machines.iter().map(|&(_, workers)| workers).sum();
+                let layout = self.layout_for(0..workers, workers as usize)?;
                 let name = format!("frames-{}-{}", assignment.epoch.number, assignment.epoch.lineage);
                 let (rendezvous, segment) = Rendezvous::meet(folder, &name, layout)?;
                 (Arc::new(segment), Some(rendezvous))
             }
             Reach::Relay(doors, links) => {
                 let segment = Arc::new(Segment::create(
-                    self.layout_for(assignment.local_workers(), assignment.workers_beside)?,
+                    self.layout_for(assignment.local_workers(), assignment.busy_threads())?,
                 )?);
                 self.start_relay(assignment, segment.clone(), doors, links.clone(), go.clone())?;
                 (segment, None)
