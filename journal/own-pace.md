@@ -39,6 +39,21 @@ On the city of 130,000 intersections, a downtown region of 418,000 trips cost ab
 | part | before | change | after |
 |---|---|---|---|
 | A loading | About 1.6 µs a link, by the sequential engine, which takes events in order of time all over the city | One Time Warp kernel, with a step of 15 s. A tile is built when its first event comes | 0.4 µs an event. |
-| The first replanning of 127,000 trips | 52 core-seconds, since every trip searches by landmarks | A hierarchy for the base and for each project, as a study has | See below |
+| The first replanning of 127,000 trips | 52 core-seconds, since every trip searches by landmarks | A hierarchy for the base and for each project, as a study has | With the kernel, two iterations and their examination took 29 core-seconds for 50,000 trips, where landmarks had taken 51. The hierarchy took 2 |
 
 Steps of 7.5, 15, 30 and 60 s undid from 0.01% to 5% of the events.
+
+On the main job's two million intersections with only 2.1 million trips, a region of 98,000 took 39 core-seconds for its first two iterations and all its set-up, and each hierarchy about 30. In later iterations, by `perf`, the exact searches of the gap's sample were about two fifths,
+the loading a third, and the passes over all intersections 2%. That sample has 20,000 trips or more however small the region. It was left so, since the difference in what drivers could still gain is part of the interval, and a smaller sample would widen that.
+
+## Going on from a ranking
+
+| option | why, or why not |
+|---|---|
+| Extend the ranking in its own folder | Its outputs would have to be set aside, and a comparison's folder has another layout. Not built |
+| Copy the ranking's record into the new folder | A larger ranking may not ask for all the old runs, and `verify` would find those left over. Not built |
+| **Borrow a run when it is asked for, if its name and its scenario are the same** | Chosen. A scenario names its inputs by their ids, so nothing else can be taken for it. The new work goes through the old runs as `resume` does, and what was not kept is [made again](lost-inputs.md) |
+
+## The truth
+
+A project's share of a whole-network comparison is summed over the links near it, and not over the trips that come near. That needs one row for a link in place of one for a trip, and the same links count in both cases. One loading's noise would hide any effect, so every averaged iteration is counted.

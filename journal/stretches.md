@@ -25,6 +25,8 @@ One bridge took nearly 400 runs, and each had an allotment of ten machines that 
 
 `assign/tests/assign/stretches.rs` sets stretches against ordinary runs: every inner digest and total, the tipping, the strains and the last plans.
 
+[Later changes](own-pace.md) put the loadings on the kernel, and did away with the run for the account.
+
 ## What was measured
 
 Each figure is one run on a crowded machine, before searches had a hierarchy. The stretches are of a debug build, and the ordinary runs of a release build, so the gains are understated.

@@ -51,7 +51,7 @@ def areas(intersections: int, texts: list[str], km: float) -> NDArray[np.int64]:
     x, y = lps // BAND_ROWS % columns, lps // BAND_ROWS // columns * BAND_ROWS + lps % BAND_ROWS
     places = [found(r"column (\d+), row (\d+)", text) for text in texts]
     distances = [BLOCK_KM * np.hypot(x - int(column), y - int(row)) for column, row in places]
-    return np.argmin([*distances, np.full(intersections, km)], axis=0).astype(np.int64)
+    return np.asarray(np.argmin([*distances, np.full(intersections, km)], axis=0), dtype=np.int64)
 
 
 def hours(run: Path, area_of: NDArray[np.int64], count: int) -> NDArray[np.float64]:
@@ -96,19 +96,25 @@ def main() -> None:
         terms = f"--region 0 --seeds {options.seeds} --iterations {options.iterations} --count-iterations --skim-minutes 0"
         words = ["compare", options.study, "--project", options.out / "together.toml", "--out", folder]
         words += terms.split()
-    subprocess.run([options.program, *map(str, words), "--no-report", *passed_on], check=True, stdout=sys.stderr)
+    subprocess.run(
+        [options.program, *map(str, words), "--no-report", *passed_on], check=True, stdout=sys.stderr
+    )
 
     area_of, count, blocks = areas(options.intersections, texts, options.km), len(texts) + 1, []
     for seed in range(1, options.seeds + 1):
         runs = [sorted(folder.glob(f"runs/seed-{seed}-{case}-*-count")) for case in ["base", "project"]]
-        savings = [hours(base, area_of, count) - hours(own, area_of, count) for base, own in zip(*runs, strict=True)]
+        savings = [
+            hours(base, area_of, count) - hours(own, area_of, count) for base, own in zip(*runs, strict=True)
+        ]
         blocks += np.array_split(np.array(savings), max(1, len(savings) // BLOCK_ITERATIONS))
     means = np.array([block.mean(axis=0) for block in blocks])
     student = STUDENT[min(len(means) - 1, len(STUDENT)) - 1]
     truths, margins = means.mean(axis=0), student * means.std(axis=0, ddof=1) / math.sqrt(len(means))
 
     record = options.ranking / "ranking.json"
-    ranked = {it["project"]: it for it in json.loads(record.read_text())["projects"]} if record.exists() else {}
+    ranked = (
+        {it["project"]: it for it in json.loads(record.read_text())["projects"]} if record.exists() else {}
+    )
     print(f"{'project':24}{'truth':>10}{'margin':>9}{'verdict':>10}{'low':>10}{'high':>10}")
     for text, truth, margin in zip(texts, truths, margins, strict=False):
         (name,) = found(r'name = "(.*)"', text)

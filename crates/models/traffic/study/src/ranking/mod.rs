@@ -65,7 +65,8 @@ impl Ranking {
             if runner.chain.has_worked() {
                 runner.oversee(|overseer| save(overseer, &cases, State::Running))?;
             }
-            travel::record(self, &mut runner, &cases)?;
+            let spent = travel::record(self, &mut runner, &cases)?;
+            cases.trials.iter_mut().zip(spent).for_each(|(trial, cpu_s)| trial.cpu_s += cpu_s);
         }
         sequel::keep_last_routes(&mut runner, &cases)?;
         runner

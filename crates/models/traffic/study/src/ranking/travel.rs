@@ -16,7 +16,8 @@ use crate::runner::ChainRunner;
 /// Fewer than a comparison records, since a ranking keeps such a run for every project and seed.
 const MOST_SPEEDS: u64 = 1_000_000;
 
-pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Result<()> {
+/// Gives the processor time that each project's own loadings took.
+pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Result<Vec<f64>> {
     let (mut branches, mut pairs) = (BTreeMap::new(), Vec::new());
     for (index, project) in asked.projects.iter().enumerate() {
         let effort = cases.effort(index).context("a project has had no iteration")?;
@@ -27,7 +28,7 @@ pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Resul
         for (seed, both) in (1..).zip(bases.iter().zip(projects).take(effort.seeds)) {
             let names = [&base, &own].map(|case| format!("seed-{seed}-{case}-volumes"));
             branches.extend(names.clone().into_iter().zip([&both.0.equilibrium, &both.1.equilibrium]));
-            pairs.push((project, seed, names));
+            pairs.push((index, has_own_base, seed, names));
         }
     }
     let mut loadings = Vec::new();
@@ -44,24 +45,26 @@ pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Resul
         let run = runner.side.chain().fetch(&id)?;
         let counted = Counted { run, trips: trips.as_ref(), has_speeds: is_imported, zones: &zones };
         let travel = Travel::new(counted.groups(&Default::default()));
-        runner.side.chain().keep_only_here(&id).map(|()| (id, travel))
+        runner.side.chain().keep_only_here(&id)?;
+        Ok((id, travel, runner.cpu_s))
     })?;
     let travels = BTreeMap::from_iter(branches.keys().zip(&travels));
     // The volumes of all loadings together would not fit in memory.
-    let mut seeds = Vec::new();
-    for (project, seed, names) in &pairs {
+    let (mut seeds, mut cpu_s) = (Vec::new(), vec![0.0; asked.projects.len()]);
+    for &(index, has_own_base, seed, ref names) in &pairs {
+        cpu_s[index] += names[usize::from(!has_own_base)..].iter().map(|name| travels[name].2).sum::<f64>();
         let mut volumes = |name| {
             let run = runner.chain.fetch(&travels[name].0)?;
             anyhow::Ok(Counted { run, trips: None, has_speeds: false, zones: &zones }.volumes())
         };
         let volumes = [volumes(&names[0])?, volumes(&names[1])?];
         seeds.push(RankedSeed::new(
-            project,
-            *seed,
+            &asked.projects[index],
+            seed,
             names.each_ref().map(|name| &travels[name].1),
             volumes,
             cases.expansion,
         ));
     }
-    write_ranked_travel(runner.chain.folder(), &seeds)
+    write_ranked_travel(runner.chain.folder(), &seeds).map(|()| cpu_s)
 }
