@@ -121,6 +121,9 @@ Another was to count only those who still use a far link. A bypass emptied a dis
 of 1.3, so there would have been no verdict, and the next region had 269,000 trips for 121,000. A limit on the share of false findings (Benjamini and Hochberg) leaves none of them. But with two or three seeds it would leave hardly any true one either, so a link also
 counts if it is larger than all those on which the seeds disagree.
 
+**That alone was a worse mistake.** A widened neck fed thirty far bottlenecks, each with two routes between which drivers swung. No link was sure by itself, and a project that saves 0.3 hours was said to save 29. With two seeds the first test had the same hole.
+So the links that do not count by themselves are tested by their sum, both of all and of those that the seeds agree on. If that counts, the surest of them stand for it in the next region.
+
 ## What is not known
 
 [The evidence](../docs/evidence/verdicts.md#regions) is of small cities and of little more than the first round. There the guard withheld ten verdicts of twenty whose intervals held all the same, so it errs on the side of larger regions.

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use serde_json::Value;
 
-use super::{Link, Trips, add_signals, each_case, network, perhaps, write_turns};
+use super::{Link, Trips, add_signals, each_case, network, perhaps, write_table, write_turns};
 use crate::rig::Rig;
 
 /// With a busy road that has nothing to do with the rest, so that no region has most of the traffic.
@@ -226,4 +226,43 @@ fn it_has_the_trips_that_would_move_into_its_queue() {
     ];
     let bypass = "[[add]]\nid = 'AB'\nfrom = 'A'\nto = 'B'\nlength_km = 13\nspeed_kph = 60\nlanes = 2";
     assert!(assert_region_finds(&padded(&links, &[("AB", 1850), ("PQ", 1200)]), "", bypass) > 220.0);
+}
+
+/// Each far bottleneck has two ways and traffic of its own, so that its queues swing from one loading to the next.
+#[test]
+fn it_finds_that_a_widening_only_moves_its_queue_to_many_far_ones() {
+    let (rig, mut dice) = (network(&[], &[]), Rng::with_seed(1));
+    let mut links = ["OX,O,X,2000,9000", "XY,X,Y,1000,1200", "YH,Y,H,30000,6000"].map(String::from).to_vec();
+    let (mut nodes, mut trips) = (["O", "X", "Y", "H"].map(String::from).to_vec(), Vec::new());
+    for far in 0..30 {
+        let [s, p, q, d] = ["S", "P", "Q", "D"].map(|node| format!("{node}{far}"));
+        let capacity = 40 + dice.u32(100..300);
+        links.extend([
+            format!("H{p},H,{p},4000,6000"),
+            format!("{s}{p},{s},{p},1000,6000"),
+            format!("short{far},{p},{q},3000,{}", capacity * 11 / 20),
+            format!("long{far},{p},{q},{},{}", dice.u32(3000..5000), capacity * 9 / 20),
+            format!("{q}{d},{q},{d},1000,4000"),
+        ]);
+        trips.extend([
+            format!("O,{d},60,07:00-08:00"),
+            format!("{s},{d},{},07:30-09:30", (capacity - 40) * 11 / 5),
+        ]);
+        nodes.extend([s, p, q, d]);
+    }
+    write_table(&rig, "node", "node_id", nodes);
+    let headings = "link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed";
+    write_table(&rig, "link", headings, links.into_iter().map(|link| link + ",1,60"));
+    write_table(&rig, "demand", "o_node_id,d_node_id,volume,period", trips);
+    rig.ok("import gmns files --accept demand --accept capacities --capacity-per lane --out roads");
+    rig.ok("assign roads/scenario.toml --set end=14:00 --skim-minutes 0 --no-report --out study");
+    rig.write("project.toml", "[[change]]\nlinks = ['XY']\ncapacity = 1800");
+    let [whole, region] = [0, 2].map(|minutes| {
+        let terms =
+            format!("--seeds 2 --iterations 10 --budget 1 --region {minutes} --sequential --no-report");
+        rig.ok(&format!("compare study --project project.toml {terms} --out {minutes}"));
+        rig.json(&format!("{minutes}/comparison.json"))
+    });
+    let saved = [&region, &whole].map(|it| &it["vehicle_hours_saved"]);
+    assert!(region["effect"] == "unknown" || agrees(&region, &whole), "{} for {}", saved[0], saved[1]);
 }

@@ -6,10 +6,10 @@ use anyhow::Result;
 use tidewarp::{Chain, note};
 use tidewarp_assign::{Changes, CutOff, Equilibrium, Examination, FinishedRun, Iteration, Runner, Stride};
 
+use crate::beyond::Strains;
 use crate::demand::Responder;
 use crate::project::Project;
 use crate::recount::Count;
-use crate::regions::Strains;
 use crate::runner::SideRunner;
 use crate::sampled_queues::Queues;
 use crate::sampled_signals::hidden_hours;

@@ -6,6 +6,7 @@
 
 mod agenda;
 mod appraisal;
+mod beyond;
 mod branch;
 mod by_seed;
 mod calibration;

@@ -5,13 +5,13 @@ use tidewarp_assign::Iteration;
 use tidewarp_report::measures::{SpeedGroup, TripGroup};
 
 use crate::appraisal::Appraisal;
+use crate::beyond::Beyond;
 use crate::branch::Branch;
 use crate::cases::{BASE, Cases};
 use crate::demand::Assumption;
 use crate::demand::surplus::{self, Account, Surplus};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Lever, Margins, Steps, later_half};
-use crate::regions::Beyond;
 use crate::sample_doubt;
 use crate::standing::{AddedLate, Cause, Doubt, Standard, doubt_of, gap_remark};
 use crate::study::expanded;

@@ -19,7 +19,7 @@ const MOST_SPEEDS: u64 = 1_000_000;
 /// Gives the processor time that each project's own loadings took.
 pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Result<Vec<f64>> {
     let (mut branches, mut pairs) = (BTreeMap::new(), Vec::new());
-    for (index, project) in asked.projects.iter().enumerate() {
+    for index in 0..asked.projects.len() {
         let effort = cases.effort(index).context("a project has had no iteration")?;
         let own = super::name_for_runs(index);
         let has_own_base = cases.trials[index].areas[effort.area].region.is_some();
