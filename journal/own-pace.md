@@ -57,3 +57,5 @@ the loading a third, and the passes over all intersections 2%. That sample has 2
 ## The truth
 
 A project's share of a whole-network comparison is summed over the links near it, and not over the trips that come near. That needs one row for a link in place of one for a trip, and the same links count in both cases. One loading's noise would hide any effect, so every averaged iteration is counted.
+
+`benchmarks/study/truth.py` has been tried only on a city of 4,096 intersections. Its areas added up to the 1.6 hours of the trips' own times, and so did the five verdicts. But the projects were 3 km apart, so half an hour of a bridge's 1.9 was counted for its neighbours.

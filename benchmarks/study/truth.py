@@ -11,6 +11,7 @@ Given the same line again, it resumes the comparison, or only sums it anew.
 """
 
 import argparse
+import itertools
 import json
 import math
 import re
@@ -50,6 +51,9 @@ def areas(intersections: int, texts: list[str], km: float) -> NDArray[np.int64]:
     lps = np.arange(intersections)
     x, y = lps // BAND_ROWS % columns, lps // BAND_ROWS // columns * BAND_ROWS + lps % BAND_ROWS
     places = [found(r"column (\d+), row (\d+)", text) for text in texts]
+    pairs = itertools.combinations([(int(column), int(row)) for column, row in places], 2)
+    if (apart := min((BLOCK_KM * math.dist(*pair) for pair in pairs), default=math.inf)) < 2 * km:
+        print(f"Two projects are only {apart:.0f} km apart, so some of one's effect may count for the other.")
     distances = [BLOCK_KM * np.hypot(x - int(column), y - int(row)) for column, row in places]
     return np.asarray(np.argmin([*distances, np.full(intersections, km)], axis=0), dtype=np.int64)
 
