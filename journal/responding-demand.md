@@ -25,10 +25,18 @@ The usual costs come from ten iterations under each seed, and not from the study
 
 ## Matching a table to the study's trips
 
-An import rounds a table by its running total, and keeps only whole trips. A change of 20.4 trips in one cell then shifts the rounding of every later cell. In a row of 2,000 small cells, over 300 unrelated trips were dropped and as many added, the same ones under every seed.
-Such shifts alternate in sign, so a cell with one trip more is set against the next with one fewer. On Anaheim that change then adds 21 trips and drops none, and the study's own table changes nothing.
-A profile deals out trips by their running number, so it shifts too. With only the first rule, 2% more cars in Roanoke, or 2,652 trips, dropped 15,166. Moves between a pair's periods are now undone as well, but for as many as give each period the table's total, and 589 are dropped.
-Keeping the fractions in the import would be exact, but the file travels with every run, and earlier imports lack them.
+An import rounds a table by its running total, and keeps only whole trips. A change of 20.4 trips in one cell then shifts the rounding of every later cell. In a row of 2,000 small cells, over 300 unrelated trips were dropped and as many added, the same ones under every seed. In Roanoke, a change of destinations that moves 2,858 trips swaps 8,937, and 2,858 with a base table.
+
+| option | what came of it |
+|---|---|
+| Set a cell with one trip more against the next with one fewer, since such shifts alternate in sign | Built first. That change on Anaheim added 21 trips and dropped none. But a change of destinations looks just the same: of two in Roanoke, a tester found only 51% and 18% simulated. Keeping each origin's and destination's total would still lose a shift that leaves those alone |
+| **Round the project's table by itself** | The default. It is right on average, but swaps trips by chance, and warns of that |
+| **Round only its difference from a base table** | `--base-demand`. Nothing else changes, and it also suits a calibrated study and an unknown scale |
+| Keep the fractions in the import | It would make that the default. Not built: the file travels with every run, and earlier imports lack them |
+
+A profile deals out trips by their running number, so it shifts too: 2% more cars in Roanoke, or 2,652 trips, dropped over 15,000. Where one profile has dealt out a whole table, a trip's part tells nothing. So moves between a pair's parts are undone, but for as many as give each part the table's total.
+
+A table must be read as the import's was. At first only the scale was noted. A list whose car pools held 3.33 persons then induced 2.5% more trips, and a calibration's own table was scaled twice.
 
 Added trips are numbered from 2,000,000,000, and the number tells the class. So the network's file stays as it is, and the base has the runs of a plain comparison.
 
@@ -48,6 +56,32 @@ The rule was then tuned on 2,000 drawn fluid bottlenecks, of which half had a mi
 | 3 / (n + 2), and 2/3 at most | 0.0% | 0.4% | 20% |
 | **3 / (n + 1) and 2/3 at most, with no response to the first loading** | 0.0% | 0.1% | 0.1% |
 
+## The checks
+
+`python/tests/demand_oracle.py` was written first. On drawn bottlenecks of one road and of two, with elasticities from -0.1 to -1.5, the trips are within 1% of the fluid's and the surplus within 3%.
+
+On Sioux Falls at half its demand, a tenth more capacity everywhere and an elasticity of -0.3 induced 1.6% more trips. The surplus was 1,835 hours, and 1,830 by the rule of a half, for 1,148 vehicle-hours saved.
+That was with 2 seeds, 20 iterations and the step 2 / (n + 2). Its hours were not yet level, and the interval reached from 667 to 2,449. Roanoke's surplus, and the cost of a response against that of an iteration, were not measured.
+
 ## Regions
 
 A region's trips are drawn from the study's, and the delays beyond it are replayed. Induced trips would queue there unseen. So such a project is judged on the whole network, and refused at once if that is over the budget.
+
+## Departure times, which were not built
+
+The example `departures` of commit `9a0a11eb` lets 3,600 travellers choose among slots of five minutes, with fixed logit tastes, on the real loadings. All wish to arrive together, and being early or late costs 0.5 or 2 times as much as driving.
+A falling share of them is heard in order of departure, by a forecast that counts each switch more than once. The goal was 1% on one bottleneck and 3% on two routes. These are the errors against the fluid, in percent, over the later 40 of 80 iterations and 3 to 5 seeds.
+
+| case | travellers know | logsum | cost | wait |
+|---|---|---|---|---|
+| One bottleneck, at a scale of 600 s | The loading's link times | 1.5 | 0.6 | 10.7 |
+| | Exact times, 30 s apart | 0.7 | 0.6 | 4.1 |
+| At 300 s | The loading's | 2.5 | 2.0 | 10.0 |
+| | Exact | 0.4 | 0.6 | 1.7 |
+| The same, with the queue back at the origin, whose waits are kept exactly | The loading's | 0.4 | 0.6 | 1.9 |
+| Two routes, at 300 s | The loading's | 4.5 | 4.1 | 16.3 |
+| | Exact | 0.4 | 0.7 | 2.1 |
+
+The rule settles, in 20 iterations at 300 s, and the optimal toll cuts the wait from 403 s to 2 s. But it misses the goal, and the cause is the link times: a loading keeps them five minutes apart.
+That does for routes, which compare two queues at one moment. A choice of time hangs on the queue's slope, and it seems that travellers crowd into a peak which the bins have rounded off.
+So departure times first need finer times for the links that have queues. Deriving the wished arrivals from observed departures, many desks, and real networks were not tried.
