@@ -74,6 +74,7 @@ class VerdictOptions(UnattendedOptions, total=False):
     base_demand: StrPath
     elasticity: float
     elastic_minutes: int
+    count_iterations: bool
 
 
 class CompareOptions(VerdictOptions, total=False):

@@ -16,18 +16,19 @@ use crate::runner::ChainRunner;
 /// Fewer than a comparison records, since a ranking keeps such a run for every project and seed.
 const MOST_SPEEDS: u64 = 1_000_000;
 
-pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Result<()> {
+/// Gives the processor time that each project's own loadings took.
+pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Result<Vec<f64>> {
     let (mut branches, mut pairs) = (BTreeMap::new(), Vec::new());
-    for (index, project) in asked.projects.iter().enumerate() {
+    for index in 0..asked.projects.len() {
         let effort = cases.effort(index).context("a project has had no iteration")?;
-        let own = format!("project-{}", index + 1);
+        let own = super::name_for_runs(index);
         let has_own_base = cases.trials[index].areas[effort.area].region.is_some();
         let base = if has_own_base { format!("{BASE}-of-{own}") } else { BASE.into() };
         let [bases, projects] = cases.pair(index, effort.area);
         for (seed, both) in (1..).zip(bases.iter().zip(projects).take(effort.seeds)) {
             let names = [&base, &own].map(|case| format!("seed-{seed}-{case}-volumes"));
             branches.extend(names.clone().into_iter().zip([&both.0.equilibrium, &both.1.equilibrium]));
-            pairs.push((project, seed, names));
+            pairs.push((index, has_own_base, seed, names));
         }
     }
     let mut loadings = Vec::new();
@@ -43,14 +44,27 @@ pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Resul
         let id = count(runner, name, branch, loading.clone(), sums)?.id;
         let run = runner.side.chain().fetch(&id)?;
         let counted = Counted { run, trips: trips.as_ref(), has_speeds: is_imported, zones: &zones };
-        let travel = Travel::new(counted.volumes(), cases.expansion, counted.groups(&Default::default()));
-        runner.side.chain().keep_only_here(&id).map(|()| travel)
+        let travel = Travel::new(counted.groups(&Default::default()));
+        runner.side.chain().keep_only_here(&id)?;
+        Ok((id, travel, runner.cpu_s))
     })?;
     let travels = BTreeMap::from_iter(branches.keys().zip(&travels));
-    let seeds = pairs.iter().map(|(project, seed, names)| RankedSeed {
-        project,
-        seed: *seed,
-        cases: names.each_ref().map(|name| travels[name]),
-    });
-    write_ranked_travel(runner.chain.folder(), &Vec::from_iter(seeds))
+    // The volumes of all loadings together would not fit in memory.
+    let (mut seeds, mut cpu_s) = (Vec::new(), vec![0.0; asked.projects.len()]);
+    for &(index, has_own_base, seed, ref names) in &pairs {
+        cpu_s[index] += names[usize::from(!has_own_base)..].iter().map(|name| travels[name].2).sum::<f64>();
+        let mut volumes = |name| {
+            let run = runner.chain.fetch(&travels[name].0)?;
+            anyhow::Ok(Counted { run, trips: None, has_speeds: false, zones: &zones }.volumes())
+        };
+        let volumes = [volumes(&names[0])?, volumes(&names[1])?];
+        seeds.push(RankedSeed::new(
+            &asked.projects[index],
+            seed,
+            names.each_ref().map(|name| &travels[name].1),
+            volumes,
+            cases.expansion,
+        ));
+    }
+    write_ranked_travel(runner.chain.folder(), &seeds).map(|()| cpu_s)
 }
