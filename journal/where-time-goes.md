@@ -77,3 +77,24 @@ That took 3.9 s of a loading, 7.5 s of a replanning and 1.9 s of an admission. T
 ## After the changes
 
 The same machines must say what the study costs with its ladder taken near the jams and its runs started sooner, and whether ten projects can now be ranked, while machines are lost.
+
+This is `6ce938a0`, once, on 100 machines whose hosts were busier: two nights took 20.4 and 21.3 s. The study had the region round the jams, the hierarchy by districts, and the batching above.
+
+| run | times | seconds | half | 90% | the last | workers | agents | sending | stolen | idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The hierarchy | 1 | 6.7 | 5.4 | 6.0 | 6.7 | 27% | 2% | 4% | 4% | 64% |
+| First plans | 1 | 10.0 | 9.3 | 9.4 | 9.7 | 24% | 4% | 6% | 5% | 60% |
+| A loading of all trips, the third | 5 | 24.5 | 23.6 | 23.9 | 24.3 | 18% | 5% | 11% | 12% | 54% |
+| Its replanning | 4 | 13.4 | 11.5 | 12.7 | 13.0 | 32% | 4% | 6% | 7% | 52% |
+| A loading near the jams, the second | 8 | 23.3 | 22.3 | 22.7 | 23.0 | 9% | 4% | 11% | 12% | 63% |
+| Its replanning | 8 | 7.0 | 5.6 | 6.4 | 6.8 | 34% | 2% | 5% | 6% | 53% |
+| Its admission | 8 | 3.3 | 3.1 | 3.3 | 3.3 | 11% | 4% | 5% | 8% | 72% |
+| `final` and the outputs | 1 | 44.5 | 40.4 | 41.7 | 42.8 | 9% | 3% | 7% | 7% | 74% |
+| **All** | | **568** | | | | | | | | |
+
+**A loading near the jams has a fifth of the events and takes as long as a whole one.** It keeps all the hops, which are in the jams, and as many packets. Those eight took 190 s.
+They should go on a fifth of the machines, which is untried. The study took 23,600 core-seconds, against 27,400 for the last one that was summed in that way, on another day's machines.
+
+**The ranking** of ten projects ran for 1,063 s, through eight losses. Workers had 37% of the cores, agents 3% and packets 7%, while 7% were stolen and 45% idle. The aim was 85% busy.
+Ten projects are only 100 lines of runs for 200 cores, and the lines that ended early had nothing to follow them. The coordinator changed once, when its machine was lost.
+A worker's peak was 780 MB on the one machine that we looked at. The pace without losses was not measured.
