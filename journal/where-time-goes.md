@@ -78,7 +78,7 @@ That took 3.9 s of a loading, 7.5 s of a replanning and 1.9 s of an admission. T
 
 The same machines must say what the study costs with its ladder taken near the jams and its runs started sooner, and whether ten projects can now be ranked, while machines are lost.
 
-This is `6ce938a0`, once, on 100 machines whose hosts were busier: two nights took 20.4 and 21.3 s. The study had the region round the jams, the hierarchy by districts, and the batching above.
+This is `6ce938a0`, once, on 100 machines whose hosts were busier. Their first two nights, on fresh agents, took 20.4 s with 200 workers and 21.3 s with 600. The study had the region round the jams, the hierarchy by districts, and the batching above.
 
 | run | times | seconds | half | 90% | the last | workers | agents | sending | stolen | idle |
 |---|---|---|---|---|---|---|---|---|---|---|
