@@ -61,7 +61,8 @@ We had expected an iteration round the jams to cost a third, and it costs over h
 
 A smaller copy of the jammed city, with 30,000 intersections and trips of 12 links, ended at 105,373 hours. The same study on all trips, begun by the earlier build, ended at 105,313.
 Three kills round the jams left its digest as it was. A city of another shape ended at 107,645 hours, and four more iterations of all trips stayed within 0.3% of that.
-That city was **not** set against the whole ladder, and no gap round the jams was measured by `check-gap.py`.
+That city was not set against the whole ladder, but a third was: `jam.toml` with `seed=77`, `city.aspect=2.2` and `city.rivers=1`. It ended at 195,799 hours, against the whole ladder's 195,874,
+and had one digest on 4 workers and on 7. `check-gap.py` agreed on the times of all 301 trips that it sampled.
 
 ## Cheaper searches in jams
 
