@@ -168,3 +168,15 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 **A ranking on 100 machines, seen once**
 - Ten projects of the whole city, with five seeds, began about a hundred small runs at once. The coordinator then changed at least nine times in half a minute, with no machine lost, and the command stopped. `resume` went on. The cause is not known. Two-core hosts run etcd, the coordinator and workers together.
+
+## From a ranking on a hundred machines, and the changes made for it
+
+- A run whose finish has reached no disk's catalog answers 503 until its cluster has as many machines as the run has copies. Two of three disks, adopted just after a power cut, showed it in 4 tries of 42.
+- A busy worker was twice taken for a stuck one, "in the handler of LP 0", late in the ranking. Each cost its run 40 s.
+- `stretch_bytes` leaves out the network's size. A stretch of 98,000 trips on two million intersections took about 2 GB in one process, which is nine times its estimate.
+- The test for queues beyond a region has not run on a large city since it was mended. False alarms there could double a region's reach up to the budget.
+- A ranking keeps each case's last routes, which for 75 projects may be tens of GB.
+- A small run's `cpu_s` on a busy cluster may count others' work.
+- A superseded worker that was paused for an urgent run stays stopped, with its memory, for about a minute.
+- An object store that answers 500 is reported as having no room.
+- On Roanoke, four of six rounds of calibration that began from the last routes began in gridlock.
