@@ -171,7 +171,10 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 ## From a ranking on a hundred machines, and the changes made for it
 
-- A run whose finish has reached no disk's catalog answers 503 until its cluster has as many machines as the run has copies. Two of three disks, adopted just after a power cut, showed it in 4 tries of 42.
+- Two of a run's three disks, adopted by two machines just after a power cut, left it answering 503 in 4 tries of 42. It was shown as queued, and its repair wanted a third machine.
+  Since `changed_hosts` has waited for a disk's catalog to have the finish, it has passed 24 times of 24. But stale catalogs alone did not bring the 503 back, so the cause is unconfirmed, and that wait may hide it.
+- No test asserts the number of forced releases at which a first loading is driven again with more storage.
+- For a small run, the simulator's checks on allotments and on further checkpoints see only the machines that were invited.
 - A busy worker was twice taken for a stuck one, "in the handler of LP 0", late in the ranking. Each cost its run 40 s.
 - `stretch_bytes` leaves out the network's size. A stretch of 98,000 trips on two million intersections took about 2 GB in one process, which is nine times its estimate.
 - The test for queues beyond a region has not run on a large city since it was mended. False alarms there could double a region's reach up to the budget.
