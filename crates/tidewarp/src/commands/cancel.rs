@@ -39,8 +39,19 @@ pub fn cancel(options: &Options) -> anyhow::Result<()> {
 }
 
 async fn cancel_run(run: &Run, options: &Options) -> anyhow::Result<String> {
-    run.cancel(&options.reason).await.map_err(from_client)?;
+    match run.cancel(&options.reason).await {
+        // Local agents were started by a command that came before this one, though its resumption may reach them later.
+        Err(Error::Refused(_)) if has_own_agents(&options.target)? => run.cancel(&options.reason).await,
+        answer => answer,
+    }
+    .map_err(from_client)?;
     Ok(stopped(run))
+}
+
+fn has_own_agents(target: &Target) -> anyhow::Result<bool> {
+    let Some(folder) = target.folder() else { return Ok(false) };
+    let engine = Request::load(&folder)?.engine;
+    Ok(!matches!(engine, Engine::Cluster { .. }) && !target.names_another_run(&engine))
 }
 
 /// A cluster may keep a submission waiting for machines. A local one is soon saved, and is cancelled then.
