@@ -5,7 +5,7 @@ guesses. The figures are those of the day on which the entry was written. [ARCHI
 the decisions fit together, and [performance.md](../docs/evidence/performance.md) has the present figures.
 
 [`bugs`](bugs) has one file for each bug that was fixed after `bd93a2d`, or is still open: how it showed, its cause, the fix, its test and what the fix cost.
-The open ones are listed under the [known issues](../README.md#known-issues). [leads](leads.md) says what became of each suspicion that had no reproducer.
+The open ones are listed under the [known issues](../docs/known-issues.md#open-bugs). [leads](leads.md) says what became of each suspicion that had no reproducer.
 
 ## The engine
 
@@ -13,6 +13,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 |---|---|
 | [prior-work](prior-work.md) | What does the published work say, and what did we take from it? |
 | [baseline](baseline.md) | What are later versions measured against? |
+| [targets](targets.md) | Which targets of release 0.7 were met? |
 | [earlier-timings](earlier-timings.md) | How fast was each build up to `ca1633c`, and which targets did it miss? |
 | [sequential-engine](sequential-engine.md) | How plain can the oracle be, and still manage the main job? |
 | [rollback-grain](rollback-grain.md) | How much does one straggler undo? |
@@ -22,6 +23,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [batched-kernel](batched-kernel.md) | Which design makes an event much cheaper than tuning could? |
 | [inner-loop](inner-loop.md) | Is the batched kernel bound by memory or by instructions, and what trims it? |
 | [memory-traffic](memory-traffic.md) | Why does an event cost twice as much with every core busy, and what moves fewer bytes? |
+| [instructions](instructions.md) | Is a fifth left to take from the main job on one machine? |
 | [one-machine](one-machine.md) | What do 32 busy cores wait for? |
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |
@@ -156,6 +158,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [trees](trees.md) | How do the trips between zones find their routes, with tolls or without? |
 | [sparing-choice](sparing-choice.md) | Why did the city lock up, and what keeps it moving? |
 | [round-the-jams](round-the-jams.md) | Must a large study drive all its trips at every level of storage? |
+| [ten-verdicts](ten-verdicts.md) | Are verdicts on the main job's city right, and what do they cost? |
 | [cheap-loadings](cheap-loadings.md) | Why did a study's loading cost 3.6 plain runs, and start so late? |
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
 | [lost-inputs](lost-inputs.md) | What does a study do when an input is lost? |
@@ -164,6 +167,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [own-pace](own-pace.md) | How do projects go on without waiting for each other, and still give one result? |
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |
+| [earlier-verdicts](earlier-verdicts.md) | What did earlier methods give in the tests of studies and verdicts? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |
 | [settling](settling.md) | When may a study stop, and how far may its hours still move? |
 | [drift](drift.md) | How does an interval allow for routes that have not settled? |

@@ -99,3 +99,17 @@ This is [the critical path](../docs/reference/critical-path.md) of [each row](..
 | A slow disk | 1.7 | 2.9 | 2.4 | 2.0 | The last checkpoint took 2.4 s, and not 0.4. The machine sits out only after that run |
 | A late machine | 1.0 | 1.7 | 7.2 | 0.6 | That machine has 6.1 s of the path, and likewise stays until the run ends |
 | Distant zones | 2.3 | 3.1 | 4.1 | 1.0 | Some neighbours are in the other zone, and every step waits for them. The calm nights beside it had 2.1 to 3.1 s of network |
+
+## The targets at `e04890f9`
+
+[The evidence](../docs/evidence/balancing.md) has the runs.
+
+| case | target | measured |
+|---|---|---|
+| The balancer's gain on a calm night | 1.1x | 1.13x |
+| With ten slow machines | 1.4x | 1.25x, a miss |
+| With those slow from 3 s on | 1.25x | 1.14x, a miss |
+| With a narrow hot spot; one that jumps; a study's loading | 1.2x | 1.09x; 1.05x; 1.11x: all misses |
+| The cost of a slow disk; a late machine; a lossy one; zones 10 ms apart | 1.1 times a calm night | 1.17; 1.22; 0.92; 1.25: three misses |
+| The gain on one machine | 1.1x | None, a miss |
+| The workers' busy share there | 90% | 83 to 84%, a miss. With no balancer the path had 12.8 s of work, 2.3 s of waiting for a core, and 0.7 s of cutting |

@@ -131,7 +131,18 @@ A round's routes go into its scenario, so that `assign` still gives the reported
 | Roanoke, from an import's routes | 570% to 720% | 11, in its study |
 | From the last routes | 2%, 39%, or 230% to 500% | 4 to 10 |
 
-Roanoke still locked up in four such starts of six. A first loading has no choice at forks, and its departures are drawn again, which is our guess at why.
+Roanoke still locked up in four such starts of six, and in both of [the latest run](#the-present-figures). **Our guess was wrong** that this is because a first loading has no choice at forks, and draws its departures again.
+
+| Roanoke's first loading, on the study's routes | gap |
+|---|---|
+| The study's trips | 0.7% |
+| With other departures | 1.8% |
+| A round with `--max-change 1%` | 0.7% |
+| The first round, with the usual 50% | 554% |
+| The second, on the first's routes | 353% |
+
+So routes are carried over soundly, and it is the change of demand that overloads them. Replanning cures that in two iterations at most, and the rounds took 11 and 9, where the study took 11.
+To begin with more storage was not tried. The way back to the true storage takes more iterations than the gridlock does, and `assign` would no longer give the reported fit.
 
 ### Chicago Sketch again
 
@@ -144,6 +155,29 @@ A third draw, with 600 counts. Each figure is the held-out %RMSE. No round freed
 The first and third were made before the total was held. Errors of single pairs still do not halve, and are two trials in ten, so nine in ten is out of reach. The other six trials were not made.
 
 All these runs stopped each fit at 300 steps, and went on for two poor rounds. With the total held, 300 left a small test at nearly three times its error, so the last fit of a round now has 1,500. One poor round now ends the work.
-Neither change has been tried on these networks.
 
 With `--deadline` at 6, 12, 20 and 30 s on Chicago Sketch, the command ended 0.4 to 1.8 s early.
+
+## The present figures
+
+These have both of those changes. Each is one run, with `--sequential`.
+
+On Roanoke, at `5bfc0b4b`, two rounds took 510 core-seconds after a study of 450. **Both aims are missed by a point,** which is about four of the fitted counts and one of the others.
+
+| | GEH under 5, fitted | held out | %RMSE, fitted | held out |
+|---|---|---|---|---|
+| Before | 50% | 60% | 38.7 | 31.7 |
+| Round 1 | 66% | 66% | 28.5 | 27.4 |
+| **Round 2,** which was chosen | 67% | 65% | 28.7 | 28.0 |
+
+On Chicago Sketch, `benchmarks/calibration.py` made two new draws with `--period 07:00-09:00 --length-unit miles --time-unit minutes`, against one true study at a gap of 1%. Each figure is the held-out %RMSE.
+
+| `--draw` | up | down | origins | destinations | pairs |
+|---|---|---|---|---|---|
+| 41, at `5bfc0b4b` | 44.6 to 3.1 | 49.7 to 0.7 | 22.0 to 10.5 | **31.2 to 17.1** | **6.5 to 5.7** |
+| 42 | 39.7 to 2.1 | 45.3 to 1.9 | 22.2 to 7.2 | 25.1 to 6.7 | **8.0 to 7.6** |
+
+**Seven of the ten halve, where the aim was nine.** Those in bold do not. None got worse, and none took more than three rounds.
+
+Between the two draws, a count for the whole run came to be judged on its hourly rate, as a validation judges it. Until then a calibration took it for one hour's, so the town's counts were 45% good by one command and 73% by the other.
+Every share of Chicago Sketch's in the earlier sections is therefore by the stricter measure. Roanoke's counts have times, and are not touched.

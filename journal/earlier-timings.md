@@ -492,3 +492,24 @@ The main job on 100 machines of two cores, at `01e24dec`, in eleven nights on on
 | An agent is killed after 4 s | 15.2 |
 | Three agents are killed, 4 s apart | 18.6, 16.4 |
 | Ten machines are drained after 4 s. The command took 1.9 s, and the run executed no more events than a calm one | 13.2 |
+
+## The targets of `3c1affbb` and `32b02e5a`
+
+[The timings](../docs/evidence/performance.md#one-machine) are against `ca1633c`.
+
+The main job takes 0.60 times the time and 0.62 times the core-seconds, which **misses** 0.5 and 0.6. On 8 cores it takes 0.51 and 0.57, which **misses** 0.4.
+Chicago Regional and dense PHOLD **miss** 0.6 times the core-seconds, and most of the smaller runs take more memory than they did. With no locality, 192 workers take 5.2 times as long as 24,
+which **misses** 3.
+
+| target | measured |
+|---|---|
+| 0.9 times the bare loop's time | 1.4 times |
+| 1.2 s more for each lost machine | 1.6 s |
+| At most 0.6 s outside the simulation | 0.65 to 1.5 s |
+| A checkpoint every second adds 10% | 3% on 32 cores, and 42% on five |
+| Saving takes 60 core-seconds | 61 |
+| 600 agents take 1.3 times as long as 100 | Four times |
+| Kills every 4 s take 1.4 times a calm night | 1.47 times |
+| Goodput of 0.8 and 0.65, with a loss and a join every 10 s and 5 s | 0.77 and 0.61 |
+| Goodput of 0.45 with one every 2 s or 1 s; 0.75, 0.65 and 0.55 with pauses of 0.6, 1 and 2 s; 0.6 with 16M LPs | All met |
+| A small study is 2.5 times as fast on four workers | 2.47 times |

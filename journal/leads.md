@@ -144,12 +144,12 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
 **Stops and stalls**
-- Seen, on cores with a load of seven each: a replanning of the main job's city on three workers began one tick again ten times, since a worker "does not answer, and is hardly running", although `--worker-timeout` was 300 s.
+- Seen, on cores with a load of seven each: a replanning of the main job's city on three workers began one tick again ten times, since a worker "does not answer, and is hardly running", although `--worker-timeout` was 300 s. A worker that notes headway [is now spared](bugs/busy-worker-is-taken-for-stuck.md), but that load was not tried again.
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
 **Commands and folders**
-- Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2.
+- A truncated `base/run.json` makes even `--recompute` exit with 2, in a comparison of any release. Confirmed, and among the known issues.
 
 **Studies and traffic**
 - Nested forks that converged at 218 hours, and at 196 with `9ef12375`: [the higher figure had stopped too soon](settling.md#nested-forks-218-hours-or-196). A 5% sample of Chicago Sketch now levels off after 32 iterations, and states its gap of 3.67%.
@@ -171,15 +171,13 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 ## From a ranking on a hundred machines, and the changes made for it
 
-- Two of a run's three disks, adopted by two machines just after a power cut, left it answering 503 in 4 tries of 42. It was shown as queued, and its repair wanted a third machine.
-  Since `changed_hosts` has waited for a disk's catalog to have the finish, it has passed 24 times of 24. But stale catalogs alone did not bring the 503 back, so the cause is unconfirmed, and that wait may hide it.
+- A run that was adopted on two of its three disks answered 503 for ever: [mended](bugs/finish-awaits-a-machine-that-never-comes.md).
+  By reading, one form is left: with fewer machines than copies, a piece of the last checkpoint out of reach and an earlier checkpoint whole, the run answers 503 until another machine comes.
 - No test asserts the number of forced releases at which a first loading is driven again with more storage.
-- For a small run, the simulator's checks on allotments and on further checkpoints see only the machines that were invited.
-- A busy worker was twice taken for a stuck one, "in the handler of LP 0", late in the ranking. Each cost its run 40 s.
+- A busy worker was twice taken for a stuck one, "in the handler of LP 0": [mended](bugs/busy-worker-is-taken-for-stuck.md).
 - `stretch_bytes` leaves out the network's size. A stretch of 98,000 trips on two million intersections took about 2 GB in one process, which is nine times its estimate.
 - The test for queues beyond a region has not run on a large city since it was mended. False alarms there could double a region's reach up to the budget.
 - A ranking keeps each case's last routes, which for 75 projects may be tens of GB.
 - A small run's `cpu_s` on a busy cluster may count others' work.
 - A superseded worker that was paused for an urgent run stays stopped, with its memory, for about a minute.
-- An object store that answers 500 is reported as having no room.
 - On Roanoke, four of six rounds of calibration that began from the last routes began in gridlock.

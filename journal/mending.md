@@ -51,6 +51,10 @@ An agent was paused for 6 s while it freed copies, and a holder was wiped meanwh
 A proof lasts a second from the question. A *renewal* only lists the holder's files, so it is quick, and leaves decay since the reading to the scrub. What remains is a holder that is lost within that second,
 a pause between the clock and one removal, and a suspended machine whose clock stands still. The cluster is then where it would be had the holder been lost just after the removal.
 
+No protocol closes that second. Whatever the last message was, the holder can be lost just after it, and its asker then sees what it would if the holder were well. To keep the
+surplus for longer only moves the second. So `a_piece_whose_holder_is_lost_just_after_its_proof_gets_its_copies_again` aims a wiped disk or a destroyed machine between a proof and its removal,
+counts the seeds in which the piece was left short, and holds the repair to the same time as after any loss. One loss never takes the last copy, since `--copies` others gave proof.
+
 The checker held the scenario only to `--copies`, and did not look at zones. Once it demanded the three spare copies, 13 of the first 172 seeds failed, since the agent went by `--copies` too.
 The check of zones then failed 5 seeds of 2,000. A machine that was sick or kept restarting was left out of the manifest, and freed the only copy in its zone. A proof now says where its giver is, and the asker compares.
 It also let a restatement's own keepers stand for the machines in reach. It now adds every sound machine, unless the coordinator is itself disturbed.

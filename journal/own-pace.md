@@ -30,6 +30,12 @@ A larger reach, and more iterations for a case that has not settled, depend on n
 An iteration by ordinary runs took 170 core-seconds more than its traffic needed, on ten machines. That is waste on a full cluster, and worth it on an idle one. So a region goes by ordinary runs if one of its lines would take longer than all the work left, shared among all cores.
 The choice depends on the cluster, so the digest is taken from the iterations' own runs, which are the same. `resume` and `verify` follow what the record shows.
 
+That rule alone was a mistake. With ten projects on 40 machines, a region of 738,507 trips went by ten lines of 20 workers each, on top of the stretches, since the queue counts a run as one however many workers it has.
+Machines were left out for want of a core 80 times in two minutes, and a loading took 60 to 90 s. So a region now goes by ordinary runs only if the cores that the other projects' lines leave idle can hold all its lines, at three cores for four workers.
+Cordons and hierarchies had overrun the machines in the same way, 32 at a time. Any task of many workers now waits for idle cores, unless it would be the only one.
+
+To fill the cores by iterating a project's first two regions at once was not built. The second takes in the links that the first has strained, so it would be another method.
+
 Threads within a stretch were not built. Two cores would gain at most twofold, and on a full cluster they would wait for each other.
 
 ## What an iteration costs
@@ -58,4 +64,5 @@ the loading a third, and the passes over all intersections 2%. That sample has 2
 
 A project's share of a whole-network comparison is summed over the links near it, and not over the trips that come near. That needs one row for a link in place of one for a trip, and the same links count in both cases. One loading's noise would hide any effect, so every averaged iteration is counted.
 
-`benchmarks/study/truth.py` has been tried only on a city of 4,096 intersections. Its areas added up to the 1.6 hours of the trips' own times, and so did the five verdicts. But the projects were 3 km apart, so half an hour of a bridge's 1.9 was counted for its neighbours.
+`benchmarks/study/truth.py` was first tried on a city of 4,096 intersections. Its areas added up to the 1.6 hours of the trips' own times, and so did the five verdicts. But the projects were 3 km apart, so half an hour of a bridge's 1.9 was counted for its neighbours.
+On 16,384 intersections, four projects 11 km apart came to −10.2 hours both ways, and their verdicts to −9.9. Areas of 5.5 km left −2.7 to nobody, and gave a placebo 0.3 of its neighbours'. So the areas must be wide beside the length of a trip.

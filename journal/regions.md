@@ -126,6 +126,9 @@ So the links that do not count by themselves are tested by their sum, both of al
 
 ## What is not known
 
-[The evidence](../docs/evidence/verdicts.md#regions) is of small cities and of little more than the first round. There the guard withheld ten verdicts of twenty whose intervals held all the same, so it errs on the side of larger regions.
+[The evidence](../docs/evidence/verdicts.md#regions) is of small cities and of a small budget. There the guard withheld eight verdicts of thirty whose intervals held all the same, so it errs on the side of larger regions.
+The intervals held 27 long answers, where 28 were asked for. The long answers' own margins were 1 to 6 hours and most effects under 10, so that count says as much of them as of the regions. We did not draw again.
 In a network of millions of trips it may take the reach to the budget. Every region's trips are chosen under its own seed, so the totals of `measure` can differ a little between seeds; the changes do not.
 A difference in what drivers could still gain that never shrinks has the iterations doubled to no purpose, as it had before.
+A step in reach is judged against the effect itself, so a project that does nothing has its reach doubled up to the budget. On the main job's city two lanes that saved 0.0 hours went on to 32 minutes and 1.2 million trips, which is about 8 core-hours more.
+A ranking could stop that as it stops seeds, once the margin is under 1% of the best saving. That is untried, and would have to be tested against far bottlenecks first.

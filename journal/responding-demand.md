@@ -30,13 +30,25 @@ An import rounds a table by its running total, and keeps only whole trips. A cha
 | option | what came of it |
 |---|---|
 | Set a cell with one trip more against the next with one fewer, since such shifts alternate in sign | Built first. That change on Anaheim added 21 trips and dropped none. But a change of destinations looks just the same: of two in Roanoke, a tester found only 51% and 18% simulated. Keeping each origin's and destination's total would still lose a shift that leaves those alone |
-| **Round the project's table by itself** | The default. It is right on average, but swaps trips by chance, and warns of that |
-| **Round only its difference from a base table** | `--base-demand`. Nothing else changes, and it also suits a calibrated study and an unknown scale |
-| Keep the fractions in the import | It would make that the default. Not built: the file travels with every run, and earlier imports lack them |
+| Round the project's table by itself | The default until `5bfc0b4b`, which has the code. It is right on average, but swapped trips by chance, the same under every seed, so no interval covered it. A profile deals trips out by their running number, so 2% more cars in Roanoke, or 2,652 trips, also moved over 15,000 in time, and a further rule had to undo that |
+| Round only its difference from a base table that the user gives | Nothing else changes, and it suits a calibrated study. It remains as `--base-demand`. As the only way, it would make everyone give the same table twice |
+| Keep the fractions in `network.bin` | Not built: that file travels with every run |
+| **Keep them in a file beside it, and always round only the difference** | Chosen. `demand.bin` names the checksum of its network, so a calibrated or older study has none, and is refused until it is given a base |
 
-A profile deals out trips by their running number, so it shifts too: 2% more cars in Roanoke, or 2,652 trips, dropped over 15,000. Where one profile has dealt out a whole table, a trip's part tells nothing. So moves between a pair's parts are undone, but for as many as give each part the table's total.
+Fractions are carried from pair to pair. Carrying them from period to period as well was wrong: where every pair gains one trip, it always fell into the same part of the profile.
 
-A table must be read as the import's was. At first only the scale was noted. A list whose car pools held 3.33 persons then induced 2.5% more trips, and a calibration's own table was scaled twice.
+## Reading it as the import's was
+
+Each wrong answer here came of one more thing that the import knew and the comparison did not. At first only `--demand-scale` was noted, and a list whose car pools held 3.33 persons induced 2.5% more trips. Then the options were noted, and a `scale` of 1.08 in
+`demand.toml` made the study's own table save 165 hours for a true 130. A guard on the totals could not tell that from a project which ends 7% of the trips.
+
+So the import now saves the very values that its reader was given, and a project's table is read by the same function with the same values. What a list states comes first. What it leaves open comes from the imported tables that it could stand for, and if they differ it is refused.
+The roles that the dictionary gave are not saved, since the same headings get them again, and pinned ones would count a new column beside its total twice.
+ActivitySim's rates and parties come from files beside its list, so a project's list that lacks those is refused.
+A tester then listed two of three imported periods, and the middle one's trips were dropped, so every imported table now needs one in its place. And a column of zeros had passed for an absent one, whose trips stay.
+
+`other_demands.rs` draws the ways of stating a scale, a period and a profile, and checks each pair of zones against plain arithmetic. Once, every import in that crate's tests was also given its own tables back, 8,206 times in all, and no trip changed.
+That cannot show a table which its user has multiplied already, so the command prints each scale that it applies.
 
 Added trips are numbered from 2,000,000,000, and the number tells the class. So the network's file stays as it is, and the base has the runs of a plain comparison.
 
@@ -61,7 +73,30 @@ The rule was then tuned on 2,000 drawn fluid bottlenecks, of which half had a mi
 `python/tests/demand_oracle.py` was written first. On drawn bottlenecks of one road and of two, with elasticities from -0.1 to -1.5, the trips are within 1% of the fluid's and the surplus within 3%.
 
 On Sioux Falls at half its demand, a tenth more capacity everywhere and an elasticity of -0.3 induced 1.6% more trips. The surplus was 1,835 hours, and 1,830 by the rule of a half, for 1,148 vehicle-hours saved.
-That was with 2 seeds, 20 iterations and the step 2 / (n + 2). Its hours were not yet level, and the interval reached from 667 to 2,449. Roanoke's surplus, and the cost of a response against that of an iteration, were not measured.
+That was with 2 seeds, 20 iterations and the step 2 / (n + 2). Its hours were not yet level, and the interval reached from 667 to 2,449.
+
+These were made later, with `--elasticity -0.3 --seeds 2 --region 0`. The aim is that the two methods differ by under 10%, with hours that are level.
+
+| network and project | iterations | induced trips | surplus | rule of a half | apart |
+|---|---|---|---|---|---|
+| Roanoke: a third lane on 67 links of I-81 | 12 | 0.01% | 16.8 hours, from -22.7 to 61.6 | 15.3 | 9% |
+| Anaheim at 0.8 of its demand: 30% more capacity on the 40 fullest links | 12 | 2.8% | 2,133 | 2,149 | 0.7% |
+| The same | 40 | 2.8% | 2,137 | 2,153 | 0.7% |
+
+Roanoke's is a weak check, since its effect cannot be told from the noise. It took 1,550 core-seconds.
+Anaheim's hours stayed within about 0.1% from the twelfth iteration to the sixtieth, where we stopped it. Yet it got no verdict, because some drivers still queued for links that they might go round.
+With fixed demand the project gets one after 12 iterations, and saves 2,578 hours.
+
+## What it costs
+
+The aim is at most twice a fixed iteration. These are the core-seconds of that comparison on Anaheim, one run each, on a busy machine.
+
+| | `--iterations 2` | `--iterations 12` | each further iteration of a case |
+|---|---|---|---|
+| Fixed | 37 | 125 | 2.2 |
+| Elastic | 46 | 196 | 2.9 |
+
+The longer elastic run has 16 more iterations for the usual costs, which are taken off at the fixed price. So an elastic iteration costs 1.3 times as much, and the whole command 1.6 times.
 
 ## Regions
 

@@ -25,5 +25,10 @@ such a part is listed with no version. Whatever comes later and is not listed is
 
 The study's two figures are of builds that differ in more than the index.
 
+**A chain's runs.** A ranking of 44 lines on a small city stood still for over five minutes in one save, on a crowded machine. A save frees every run that was discarded since the last, and for each it read the index,
+although nearly all had lived only in memory. The pause before the next save is ten times the last one's cost, so a slow save gathered more to free, and the next was slower still.
+Now a name that is absent reads no index, forgetting a folder no longer goes through all the files, and a save lists all its tables in one change.
+Forty projects on two roads, with `--seeds 4 --iterations 12`, then took 55 s on three cores. Beside it the old build had not ended after ten minutes, nor heeded a `SIGTERM` for seven. The three changes were not timed apart.
+
 **A wrong guess.** We expected to lose about 550 lines, and gained some 300. The lock and the migration are new. And the checks against the summary cannot go:
 they are all that a folder of the first releases has, and `verify` must see a folder as a reader by glob does, whatever the index says.

@@ -79,12 +79,49 @@ We gave one fan in 122 the trips and the delays of the second loading at full si
 
 Each buys its labels with savings, so none was kept. Asking early for a label's memory changes no route, and took 4.3 and 3.7 s to 3.5 and 3.3. That was kept.
 
+## Fewer levels
+
+Each level costs a study of the main job's city about 1,300 core-seconds and 35 s. With choice at every intersection of the region, we tried 300, 150, 115, 103 and 100%, which spares two iterations.
+It did not pay at full size, and **was not kept**. These are single studies of `jam.toml` on a crowded machine, and `3b9e0664` has the switches.
+
+| city | levels below 300% | iterations | vehicle-hours | last gap | most forced releases | core-seconds |
+|---|---|---|---|---|---|---|
+| As it is | Six, on all trips | 15 | 202,966 | 0.49% | | |
+| | **Four** | 10 | 203,052 | 0.56% | 76 | 347 |
+| `seed=77`, `city.aspect=2.2`, `city.rivers=1` | Six, on all trips | | 195,874 | | | |
+| | **Four** | 9 | 195,824 | 0.14% | 0 | 263 |
+| `seed=5`, `city.aspect=1.6`, `city.rivers=3`, and 28% bound downtown | Six | 12 | 202,878 | 0.37% | 22 | 404 |
+| | **Four** | 10 | 202,803 | 0.36% | 20 | 345 |
+| | 140, 110, 102 and 100%, and that only once | 9 | 202,871 | 0.37% | 0 | 338 |
+| | Four, and no search for the half of the trips that need the largest savings | 10 | 202,902 | 0.40% | 0 | 330 |
+
+The main job's city is more jammed than any of these. With six levels its gaps round the jams were 1.39, 0.77, 0.52, 0.65, 0.72, 0.97, 0.94 and 0.80%, with at most 183 forced releases, and then 1.24 and 0.90% on all trips.
+
+The first city had one digest on 2 workers and on 5. Its gap rose to 0.92% on coming to the true storage, and fell to 0.65% in the next iteration, so the second one there stays.
+The cap on searches made 35% fewer proposals and 9% fewer switches, and took a replanning from 5.4 core-seconds to 4.2. It was not kept: at full size that would save about 3% of a study,
+whose gap is so near its goal that a little more could cost a further iteration of all trips, which is 10%.
+
+**At full size, at `43004d02`, it lost.** The step from 115 to 103% raised the hours by 1.3% and the gap to 1.68%, with no lock. That swing kept the margin of the hours near 3%, so the study never called them level.
+We stopped it after 15 iterations, 782 s and 9.3 core-hours, at 6,919,317 hours and a gap of 0.69%. Six levels had converged that morning in 12 iterations and 590 s. None of the three stand-ins had shown such a swing.
+
+## Fewer machines
+
+On 100 machines a loading round the jams took as long as a whole one, and [its workers had a tenth of the cores](where-time-goes.md#after-the-changes).
+So in `f141b651` a study says how many links each loading will drive, which it knows from the last one or from the run that found the jams. The loading gets a machine for each 12 million, and at least 32, if that leaves half of the hosts free.
+Below 32 machines frames no longer wait for a batch, and the lead is shorter. The city's region has about 170 tiles, and its worst jam a few dozen. Cells of four tiles would give that to a few workers, so such a run has cells of one.
+Replannings and admissions keep all the machines, since they send nearly nothing.
+
+**It was taken out untested.** It counted the listed hosts, and our hundred machines were five hosts and 95 that had joined, so the one trial at full size used them all. The idea may still be good, and that commit has a script that repeats one loading at other sizes.
+
+A longer step is no cure on one machine. With 12 workers a loading round the jams took 15 core-seconds as it was, 18 with a step of 16 s, and 29 with one of 48 s, which also took 2.5 times as long.
+
 ## Not built
 
 | idea | why not |
 |---|---|
 | Begin at 800%, and guess from that loading whether the true storage would lock | It would spare the locked loading, which is 20 s and 890 core-seconds. A city with a first gap of 7.9% does not lock and one with 9.6% does, and a wrong guess would cost a whole ladder |
 | Let the last loading serve as `final` | [As before](cheap-loadings.md#not-built): it has other bins, and must be verified without choice |
-| Fewer levels round the jams, such as 300, 150, 115, 103 and 100% | Each costs about 1,300 core-seconds and 35 s. With choice everywhere they may do, but no study has tried them |
-| A cap on the chance to switch there | Desks refuse three proposals in four, so half the searches might do nearly as well. No study has tried it |
-| Fewer machines for a loading round the jams | It should waste less, but only a cluster can tell |
+| Write `routes/` faster | It is written on all the client's cores already, and at full size is done 10 s before `final` is. With a thirteenth of the city the client took 11 core-seconds in all, of which following the routes was a sixth and nothing else over a twentieth |
+| Let the study's report take the sums of `final`'s | It reads all rows a second time, which takes 8 s at full size. The chain writes `final`'s report, and knows no model to hand the sums to |
+| Submit `final` before its folder has its inputs | At full size the machines wait 6 s while the client fetches those and writes them down. But a resumed study knows that run by its folder |
+| Tune a loading round the jams, or a study of Chicago Sketch | Both profiles are flat. No function has over 7% of an iteration, and the clocks of forks have about a tenth together |

@@ -32,6 +32,8 @@ The window is the iterations from *n* / 2 on. A miss is a study whose hours afte
 So the margin is now the widest of the last eighth of the iterations. It then misses after no number of iterations up to 46 on that course, and changes nothing under eight. On the 183 records it misses 1, in 9.5 iterations, and 25 reach the limit.
 Three doublings in place of two also kept that study from converging, but would have widened every margin by half.
 
+Of the first 200 fresh draws, from `--first 40000`, four missed. All were grids, whose hours rose by 2.1% to 3.5% against margins of 1.3% to 1.6%. [The evidence](../docs/evidence/settling.md) has a second 200.
+
 A gap has stalled if a doubling takes under a fifth off it. We did not ask whether it would reach the goal in time, since a smaller goal would then stop a study sooner.
 
 ## The tests that went

@@ -44,8 +44,20 @@ and the tiles that are laid out anew for each loading. The command's peak was 1.
 
 On three agents with a small city, `benchmarks/study/ranking.py` destroyed one every 20 s. After nine losses the ranking had the digest of the calm one, and had taken 192 s for 119.
 
+## Memory and disk
+
+The estimate of a stretch's memory had left out the network. On two million intersections with 2.05 million trips, a stretch of 24,150 trips was put at 150 MB. Its worker's peak was 1,290 MiB. Of that, 610 to 780 MiB were
+the graph, the landmarks and the hierarchy on the machine's shelf, and up to 740 MiB its own. The estimate now has 600 bytes for each intersection, which gives that peak. It counts the shelf in full, since the next stretch on a machine is mostly of other roads.
+The cause stays: to be rid of it, a stretch would have to cut the graph down, which the first option above rules out.
+
+That ranking kept 63 bytes for each of a region's trips, in each case and seed: 17 for the routes that were driven, 26 for the next routes and the delays, and 18 for the volumes. For 75 projects of 500,000 trips that would be about 24 GB.
+To keep the next routes only where they differ would spare under a third, and was not built.
+
+On two agents of this machine its `cpu_s` was 314, and the system counted 348 for the agents, their workers and the command. The rest is probably the threads that help a worker to fill the shelf, and the starting of workers.
+An agent's own time is shared among the runs that it has, so no time counts twice. Tiny runs had once seemed to take 55 core-seconds each, because each had the command's whole time added. That ended with `7dfdbfd5`.
+
 ## What is not known
 
-- No stretch has run with the main job's 40 million trips, or on real machines. A region of a million trips would need about 2.3 GB by the estimate, which is over the aim of 2 GiB.
+- With the main job's 40 million trips, a region of 500,000 would need 2.8 GiB by the estimate, which is over the aim of 2.
 - Searches were the largest part of a stretch, and the fans' sweeps alone took more than the sequential engine's own loop. A sweep serves 64 origins, and a region has few trips from most of them.
 - One stretch has one core. So a single comparison leaves most of a cluster idle, and so do a ranking's last stretches before each step. Its larger regions are also drawn one after another.

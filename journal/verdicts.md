@@ -13,6 +13,17 @@ The gap alone is too strict. In a town with one bridge, drivers jump each other'
 Its queues stand long enough to force up to a tenth of its vehicles on, which counted as gridlock. Steady hours alone do not clear it, since a gridlock that only forcing keeps moving can be steady too.
 But the hours of that depend on how soon vehicles are forced, and a bridge's do not. So such a loading is driven again with four times the patience.
 
+## Too few iterations
+
+In Honolulu, `--seeds 3 --iterations 6` called three lanes settled at 55 hours, from 29 to 82. Twenty iterations gave 89, from 75 to 118. Under one seed the saving went 107, 69, 35, 65, 68, 46 and then up to about 95.
+The step of 9 hours was under the three seeds' margin of 14, and so did not count. Nor does a bias halve with each doubling while the first large steps still swing.
+
+| option | why, or why not |
+|---|---|
+| No verdict under 20 iterations | The sign was right, and an effect that never moves is exact after two. Released scripts fix small numbers |
+| Settled only if nothing would be doubled | A project with no effect always has something to double, so it would settle only by luck |
+| **Under 20, settled only if the last step is within the margin for rounding** | Chosen, with a warning. A ranking's clear place is no excuse either |
+
 ## A knife's edge
 
 With its detour 5 s faster, 2 s faster, unchanged, 2 s slower and 5 s slower, one random fork takes 97, 198, 460, 873 and 1,099 hours. The seeds agree on any of these, so they cannot show it.

@@ -93,8 +93,24 @@ This is `6ce938a0`, once, on 100 machines whose hosts were busier. Their first t
 | **All** | | **568** | | | | | | | | |
 
 **A loading near the jams has a fifth of the events and takes as long as a whole one.** It keeps all the hops, which are in the jams, and as many packets. Those eight took 190 s.
-They should go on a fifth of the machines, which is untried. The study took 23,600 core-seconds, against 27,400 for the last one that was summed in that way, on another day's machines.
+They [now go on a third of the machines](round-the-jams.md#fewer-machines). The study took 23,600 core-seconds, against 27,400 for the last one that was summed in that way, on another day's machines.
 
 **The ranking** of ten projects ran for 1,063 s, through eight losses. Workers had 37% of the cores, agents 3% and packets 7%, while 7% were stolen and 45% idle. The aim was 85% busy.
 Ten projects are only 100 lines of runs for 200 cores, and the lines that ended early had nothing to follow them. The coordinator changed once, when its machine was lost.
 A worker's peak was 780 MB on the one machine that we looked at. The pace without losses was not measured.
+
+## The last night of release 0.7
+
+This is `43004d02`, with 600 workers on 100 machines whose hosts were busy. It is the median of three nights, and had the pinned digests. The limit is still about 2.9 s.
+
+| phase | seconds | half had finished | 90% | the last | workers and agents | sending | disk | stolen | idle |
+|---|---|---|---|---|---|---|---|---|---|
+| From the submission to the first event | 0.62 | 0.58 | 0.62 | 0.62 | 5% | 13% | 0% | 9% | 72% |
+| Simulating and saving | 22.90 | 21.09 | 21.65 | 22.41 | 17% | 17% | 0% | 12% | 53% |
+| The last checkpoint, and the client's copy | 0.46 | 0.31 | 0.46 | 0.46 | 2% | 8% | 1% | 8% | 81% |
+| **The night** | **24.0** | | | | | | | | |
+
+The work is that of the quiet day: 776 core-seconds. But there were 2.0 million packets for 1.15, sending took as much of the cores as simulating did, and the machines were idle for over half the time.
+The last machine had 0.4 of the mean's work, and 23% of its cores withheld. Release 0.6 took 19.5 to 24.6 s in the same minutes.
+
+So [what stands in the way](#what-stands-in-the-way) is as before, and its fourth point matters most: every step waits for whichever machine is being starved, and an eighth of the cores withheld doubles the night.

@@ -7,7 +7,8 @@ The projects are those of `draw_projects.py`, far apart, and the options after `
 all the projects on the whole network. Each project is then given the hours that are saved on the links, and at the origins, that are
 nearer to it than to any other and within `--km`. No region and no replayed delay has a part in those.
 
-Given the same line again, it resumes the comparison, or only sums it anew.
+Given the same line again, it resumes the comparison, or only sums it anew. If a `--deadline` ends the comparison early, it sums the
+iterations that both cases have had, and `--only-sum` does so at any time. Only the later half of `--iterations` count.
 """
 
 import argparse
@@ -26,8 +27,8 @@ from numpy.typing import NDArray
 BAND_ROWS, BLOCK_KM = 8, 0.21
 HOUR_MS = 3.6e6
 RIGHT_SHARE = 0.1
-# The margin is from the spread between the means of this many successive iterations, since one is much like the next.
-BLOCK_ITERATIONS = 6
+# The margin is from the spread between the means of successive iterations, since one is much like the next. Each seed gives so many.
+BLOCKS = 2
 # Student's 97.5% points, from one degree of freedom up.
 STUDENT = [12.71, 4.30, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26, 2.23]
 
@@ -66,6 +67,17 @@ def hours(run: Path, area_of: NDArray[np.int64], count: int) -> NDArray[np.float
     return np.asarray((sums[0] + sums[1]) / HOUR_MS, dtype=np.float64)
 
 
+def savings(folder: Path, seed: int, area_of: NDArray[np.int64], count: int) -> list[NDArray[np.float64]]:
+    """By iteration, and then by area."""
+    record = json.loads((folder / "chain-record.json").read_text())
+    # A copy counts once the record says that it is whole.
+    kept = {run["name"] for run in record["runs"] if "folder" in str(run["place"]).lower()}
+    bases = sorted(name for name in kept if re.fullmatch(rf"seed-{seed}-base-\d+-count", name))
+    pairs = [(base, own) for base in bases if (own := base.replace("base", "project")) in kept]
+    runs = folder / "runs"
+    return [hours(runs / base, area_of, count) - hours(runs / own, area_of, count) for base, own in pairs]
+
+
 def judge(project: dict[str, object], saved: dict[str, float], truth: float, margin: float) -> str:
     if project.get("effect") == "unknown":
         return "no verdict"
@@ -88,6 +100,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=2)
     parser.add_argument("--iterations", type=int, default=24)
     parser.add_argument("--km", type=float, default=25, help="about 24 minutes' drive")
+    parser.add_argument("--only-sum", action="store_true", help="leaves the comparison as it is")
     split = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     options, passed_on = parser.parse_args(sys.argv[1:split]), sys.argv[split + 1 :]
     texts, folder = [path.read_text() for path in options.projects], options.out / "comparison"
@@ -100,17 +113,16 @@ def main() -> None:
         terms = f"--region 0 --seeds {options.seeds} --iterations {options.iterations} --count-iterations --skim-minutes 0"
         words = ["compare", options.study, "--project", options.out / "together.toml", "--out", folder]
         words += terms.split()
-    subprocess.run(
-        [options.program, *map(str, words), "--no-report", *passed_on], check=True, stdout=sys.stderr
-    )
+    if not options.only_sum:
+        command = [options.program, *map(str, words), "--no-report", *passed_on]
+        subprocess.run(command, check=True, stdout=sys.stderr)
 
-    area_of, count, blocks = areas(options.intersections, texts, options.km), len(texts) + 1, []
-    for seed in range(1, options.seeds + 1):
-        runs = [sorted(folder.glob(f"runs/seed-{seed}-{case}-*-count")) for case in ["base", "project"]]
-        savings = [
-            hours(base, area_of, count) - hours(own, area_of, count) for base, own in zip(*runs, strict=True)
-        ]
-        blocks += np.array_split(np.array(savings), max(1, len(savings) // BLOCK_ITERATIONS))
+    area_of, count = areas(options.intersections, texts, options.km), len(texts) + 1
+    by_seed = [savings(folder, seed, area_of, count) for seed in range(1, options.seeds + 1)]
+    counted = min(map(len, by_seed))
+    if counted < BLOCKS:
+        raise SystemExit(f"a seed has had only {counted} of the iterations that count")
+    blocks = (block for of_seed in by_seed for block in np.array_split(np.array(of_seed[:counted]), BLOCKS))
     means = np.array([block.mean(axis=0) for block in blocks])
     student = STUDENT[min(len(means) - 1, len(STUDENT)) - 1]
     truths, margins = means.mean(axis=0), student * means.std(axis=0, ddof=1) / math.sqrt(len(means))
@@ -129,10 +141,10 @@ def main() -> None:
         print(line)
     print(f"{'beyond them all':24}{truths[-1]:10.1f}{margins[-1]:9.1f}")
     whole = json.loads((folder / "comparison.json").read_text())
-    print(
-        f"Together {truths.sum():.1f} hours, and {whole['vehicle_hours_saved']['mean']:.1f} by the trips' own times. "
-        f"It took {whole['cpu_s'] / 3600:.2f} core-hours."
-    )
+    print(f"Together {truths.sum():.1f} hours, in {counted} iterations under each of {options.seeds} seeds.")
+    if whole["state"] == "finished":
+        print(f"The trips' own times give {whole['vehicle_hours_saved']['mean']:.1f}.")
+    print(f"It took {whole['cpu_s'] / 3600:.2f} core-hours.")
 
 
 main()

@@ -13,3 +13,6 @@
 **The cost.** A repair that is stuck is given up later on a machine that is receiving something large.
 
 **What is left.** By reading, one piece that takes its sender over 40 s to read still meets the limit.
+
+**It came back** when holders began to fetch pieces themselves. Their message was not listed among those that have parcels, so a piece travelled whole within one frame, and showed no headway.
+The errand was given up after 4 s, and each survey then waited behind the last copy. Its test is `a_piece_for_a_repair_shows_headway_as_it_comes` in `crates/cluster/node/src/transport/parcels.rs`.

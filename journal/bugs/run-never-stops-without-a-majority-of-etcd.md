@@ -1,6 +1,6 @@
 # Without a majority of etcd's members, a run never stops (open)
 
-**Who found it.** A review of the promises against the brief, which says that a run with too few machines stops and says so.
+**Who found it.** A review of the promises against the specification, which says that a run with too few machines stops and says so.
 
 **How it shows.** Two of three hosts are lost. The third gives 503 for as long as they are away, and never the state `stopped`.
 

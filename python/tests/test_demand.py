@@ -135,14 +135,15 @@ def test_trips_that_both_cases_have_leave_at_the_same_moments_and_zones_add_up()
     assert (zones["existing_hours"] + zones["new_hours"]).sum() == pytest.approx(found.surplus_hours.mean, abs=0.01)
 
 
-def test_shifts_of_one_trip_are_kept_and_a_base_table_cancels_fractions():
+def test_shifts_of_one_trip_are_kept_and_fractions_cancel():
     def pairs(name, volumes):
         ends = ["farm,join", "farm,work", "home,join", "home,work", "work,home"]
         return write(name, "o_zone_id,d_zone_id,volume\n" + "".join(f"{pair},{volume}\n" for pair, volume in zip(ends, volumes, strict=False)))
 
     study = study_of([(0.2, 1500)], Path(pairs("base.csv", [20.4, 10.4, 20.4, 1000])).read_text())
     for name, volumes, base, changes, doubts in [
-        ("shifted", [19.4, 11.4, 19.4, 1001], None, (2, 2), ["--base-demand"]),
+        ("shifted", [19.4, 11.4, 19.4, 1001], None, (2, 2), []),
+        ("alone", [23.1, 10.4, 20.4, 1000], None, (3, 0), []),
         ("pivoted", [23.1, 10.4, 20.4, 1000], "base.csv", (3, 0), []),
         ("calibrated", [20.4, 10.4, 20.4, 945], pairs("model.csv", [20.4, 10.4, 20.4, 1050]), (0, 100), []),
         ("wayless", [20.4, 10.4, 20.4, 1000, 30], "base.csv", (0, 0), ["30 trips of own.csv have no way"]),
@@ -163,13 +164,23 @@ def test_a_table_is_read_and_scaled_as_the_imports_was():
 
     assert changes(study, "out") == (108, 0)
 
-    # An earlier release noted no scale.
+    # An earlier release noted no scale, and kept no table.
+    Path("roads/demand.bin").unlink()
     lines = Path("roads/scenario.toml").read_text().splitlines(keepends=True)
     write("roads/earlier.toml", "".join(line for line in lines if not line.startswith(("#   read:", "demand_scale"))))
     earlier = tidewarp.assign("roads/earlier.toml", "earlier", iterations=1, skim_minutes=0, sequential=True, progress=False)
     with pytest.raises(tidewarp.BadInput, match="--base-demand"):
         changes(earlier, "refused")
     assert changes(earlier, "pivoted", base_demand="files/demand.csv") == (108, 0)
+
+
+@pytest.mark.parametrize("sample", [None, 0.5])
+def test_a_scale_that_a_list_stated_is_the_projects_too(sample):
+    write("files/demand.toml", "[[table]]\nfile = 'demand.csv'\nscale = 1.08\n")
+    study = study_of([(0.2, 1500)], 2000, sample=sample)
+    for name, trips, added in [("same", 2000, 0), ("more", 2100, 108)]:
+        found = tidewarp.compare(study, scaled(1.5), name, project_demand=write("own.csv", table(trips)), iterations=1, **QUICK)
+        assert (found.summary["trips_base"], found.summary["trips_project"]) == (2160, 2160 + added)
 
 
 def test_the_studys_own_table_changes_nothing(town):

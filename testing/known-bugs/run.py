@@ -98,7 +98,7 @@ def main():
         counts = Counter(pool.map(report, choose(options.names, options.steady)))
     print(f"Of the known bugs, {counts['shows']} show, {counts['not seen']} were not seen, and {counts['untested']} are untested.")
     if counts["GONE"]:
-        sys.exit(f"{counts['GONE']} are gone. Give each a test of its own, and delete its folder and its line in README.md.")
+        sys.exit(f"{counts['GONE']} are gone. Give each a test of its own, and delete its folder and its row in docs/known-issues.md.")
 
 
 if __name__ == "__main__":

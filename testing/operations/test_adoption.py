@@ -189,3 +189,57 @@ def test_a_drain_awaits_no_adoption_that_has_nothing_to_take(site):
     assert cluster.order(f"/runs/{run}/cancel", "POST", {}) == 204
     cluster.run("adopt", "--from", origin)
     assert site.spawn("drain", "drain", site.address(3)).wait(120) == 0
+
+
+def test_a_resume_of_a_finished_folder_keeps_its_runs_from_a_deletion_and_needs_no_cluster(site):
+    cluster = site.cluster([0, 1]).start()
+    site.run("example", "town")
+    cluster.run("run", site.scenario(1), "--no-report", "--out", "single")
+    cluster.run("assign", "town/scenario.toml", "--iterations", 1, "--no-report", "--out", "study")
+    wanted, own = set(cluster.states()), cluster.identity()
+    unwanted = cluster.finished(2, end=SHORT)
+    cluster.kill()
+    for folder in ("single", "study"):
+        assert "may not have been told" in site.run("resume", folder, "--no-report").stderr
+
+    away = site.cluster([0, 1], *site.etcd()).start()
+    away.run("adopt", "--from", own)
+    away.run("delete", unwanted, *wanted)
+    origin = away.identity()
+    away.kill()
+
+    assert set(cluster.start().states()) == wanted | {unwanted}
+    for folder in ("single", "study"):
+        until("the cluster to be told", lambda it=folder: "told" not in site.run("resume", it, "--no-report").stderr)
+    cluster.run("adopt", "--from", origin)
+    assert len(wanted) > 1 and set(cluster.states()) == wanted
+
+
+@pytest.mark.parametrize("disks", [[0], [0, 1]])
+def test_a_finish_that_no_catalog_has_is_proved_by_fewer_machines_than_it_has_copies(site, disks):
+    """The disks are adopted one at a time, so that the coordinator hears of the last manifest from one alone."""
+    hold = site.folder / "hold"
+    hold.write_text("1")
+    site.environment["TIDEWARP_HOLD"] = str(hold)
+    old = site.cluster(HOSTS).start()
+    run, origin = old.submit(1, copies=3), old.identity()
+    old.kill()
+    stale = {path: path.read_bytes() for path in site.folder.glob("d?/saved/catalog*")}
+    hold.unlink()
+    old.start()
+    until("the run's end", lambda: old.status(run).get("state") == "finished")
+    old.kill()
+    for segment in site.folder.glob("d?/saved/catalog*"):
+        segment.unlink()
+    for path, content in stale.items():
+        path.write_bytes(content)
+
+    cluster = site.cluster([3, 4]).start()
+    for disk in disks:
+        cluster.kill(3 + disk)
+        shutil.rmtree(site.folder / f"d{3 + disk}")
+        (site.folder / f"d{disk}").rename(site.folder / f"d{3 + disk}")
+        cluster.start(3 + disk).await_one_coordinator()
+        cluster.run("adopt", "--from", origin)
+    until("the run's end", lambda: cluster.status(run).get("state") == "finished", 20)
+    assert cluster.gives(run, 1)

@@ -12,14 +12,18 @@ const FOLDERS: [&str; 8] =
 const LAYERS: [&str; 3] = ["crates", "crates/engine", "crates/cluster"];
 
 fn root() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap()
+    let here = std::env::current_dir().unwrap();
+    here.ancestors()
+        .find(|folder| folder.join("ARCHITECTURE.md").exists())
+        .expect("run it in a checkout")
+        .into()
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path())
 }
 
-fn documents() -> Vec<PathBuf> {
+fn files(extension: &str) -> Vec<PathBuf> {
     let mut paths: Vec<_> = entries(&root()).collect();
     let mut unread = FOLDERS.map(|folder| root().join(folder)).to_vec();
     while let Some(folder) = unread.pop() {
@@ -27,7 +31,7 @@ fn documents() -> Vec<PathBuf> {
         unread.extend(folders.into_iter().filter(|folder| !folder.ends_with("target")));
         paths.extend(files);
     }
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "md"));
+    paths.retain(|path| path.extension().is_some_and(|it| it == extension));
     paths
 }
 
@@ -74,7 +78,7 @@ fn is_stale_path(code: &str) -> bool {
 
 #[test]
 fn every_link_and_path_leads_somewhere() {
-    let (documents, mut broken) = (documents(), Vec::new());
+    let (documents, mut broken) = (files("md"), Vec::new());
     assert!(documents.contains(&root().join("docs/reference/guarantees.md")));
     for document in &documents {
         let name = document.strip_prefix(root()).unwrap();
@@ -96,30 +100,66 @@ fn every_link_and_path_leads_somewhere() {
     assert!(broken.is_empty(), "these lead nowhere:\n{}", broken.join("\n"));
 }
 
-#[test]
-fn the_known_issues_are_the_bugs_that_have_a_reproducer() {
-    let groups = entries(&root().join("testing/known-bugs")).filter(|group| group.is_dir());
-    let bugs = groups.flat_map(|group| entries(&group)).map(|bug| bug.join("repro"));
-    let reproducers: BTreeSet<_> = bugs.filter(|repro| repro.exists()).collect();
-
-    let page = fs::read_to_string(root().join("README.md")).unwrap();
-    let (_, rest) = page.split_once("\n## Known issues\n").expect("the page has that heading");
-    let mut listed = BTreeSet::new();
-    for issue in rest.split("\n## ").next().unwrap().split("\n- ").skip(1) {
-        let test = Parser::new(issue).find_map(|event| match event {
-            Event::Start(Tag::Link { dest_url, .. }) => Some(root().join(&*dest_url)),
-            _ => None,
-        });
-        listed.insert(test.unwrap_or_else(|| panic!("this known issue does not link to its test: {issue}")));
+/// The text and the target of the link in the last cell of each row of a page's tables.
+fn last_links(page: &Path) -> Vec<(String, PathBuf)> {
+    let (mut links, mut row) = (Vec::new(), String::new());
+    let (mut link, mut is_in_link) = (None, false);
+    for event in events(page) {
+        match event {
+            Event::Start(Tag::TableRow) => row.clear(),
+            Event::Start(Tag::TableCell) => link = None,
+            Event::Start(Tag::Link { dest_url, .. }) => {
+                let target = page.with_file_name(dest_url.split('#').next().unwrap());
+                (link, is_in_link) = (Some((String::new(), target.canonicalize().unwrap_or(target))), true);
+            }
+            Event::End(TagEnd::Link) => is_in_link = false,
+            Event::Text(text) => match &mut link {
+                Some((name, _)) if is_in_link => *name += &text,
+                _ => row += &text,
+            },
+            Event::End(TagEnd::TableRow) => {
+                links.push(link.take().unwrap_or_else(|| panic!("this does not link to its test: {row}")));
+            }
+            _ => {}
+        }
     }
-    let limits = events(&root().join("docs/known-issues.md")).into_iter().filter_map(|event| match event {
-        Event::Start(Tag::Link { dest_url, .. }) => Some(root().join(dest_url.strip_prefix("../")?)),
-        _ => None,
-    });
-    listed.extend(limits.filter(|test| test.ends_with("repro")));
-    listed.retain(|test| test.starts_with(root().join("testing/known-bugs")));
-    let strays: Vec<_> = reproducers.symmetric_difference(&listed).collect();
-    assert!(strays.is_empty(), "these lack a reproducer, or a line under Known issues: {strays:#?}");
+    links
+}
+
+/// The name and the file of each reproducer, and of each Rust test that is marked as a known issue.
+fn tests_of_known_bugs() -> BTreeSet<(String, PathBuf)> {
+    let groups = entries(&root().join("testing/known-bugs")).filter(|group| group.is_dir());
+    let bugs = groups.flat_map(|group| entries(&group)).filter(|bug| bug.join("repro").exists());
+    let mut tests: BTreeSet<_> =
+        bugs.map(|bug| (bug.file_name().unwrap().to_str().unwrap().into(), bug.join("repro"))).collect();
+    for source in files("rs") {
+        for marked in fs::read_to_string(&source).unwrap().split("\n/// A known issue").skip(1) {
+            let name = marked.split("\nfn ").nth(1).and_then(|rest| rest.split('(').next());
+            tests.insert((name.expect("a test follows the mark").into(), source.clone()));
+        }
+    }
+    tests
+}
+
+#[test]
+fn the_known_issues_are_the_bugs_that_have_a_test() {
+    // A bug with no test links to a document, which says what was seen.
+    let rows = last_links(&root().join("docs/known-issues.md")).into_iter();
+    let listed: BTreeSet<_> = rows.filter(|(_, file)| file.extension().is_none_or(|it| it != "md")).collect();
+    let tests = tests_of_known_bugs();
+    let strays: Vec<_> = tests.symmetric_difference(&listed).collect();
+    assert!(strays.is_empty(), "these lack a test, or a row in docs/known-issues.md: {strays:#?}");
+}
+
+#[test]
+fn the_index_lists_every_document() {
+    let index = root().join("docs/README.md");
+    let page = fs::read_to_string(&index).unwrap();
+    for document in files("md").iter().filter(|&it| *it != index) {
+        if let Ok(name) = document.strip_prefix(root().join("docs")) {
+            assert!(page.contains(&format!("]({})", name.display())), "docs/README.md lacks {name:?}");
+        }
+    }
 }
 
 #[test]

@@ -27,7 +27,7 @@ pub use program::Models;
 pub use tidewarp_chain::{Chain, ChainStatus, ChainedRun, Room, Share, Side};
 pub use tidewarp_model::{
     Array, ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting,
-    Shelf, Table, Time, Total, TotalFormat, Zeroable, hash, note_headway,
+    Shelf, Table, Time, Total, TotalFormat, Zeroable, declare_long_work, hash, note_headway,
 };
 pub use tidewarp_results::{Folder, Needs, Summary};
 pub use tidewarp_run::ModelSet;

@@ -3,12 +3,15 @@
 //! The test needs a program with a model of its own, so it is that program too.
 
 use std::process::{Command, ExitCode};
+use std::time::Duration;
 
 use tidewarp::hash::mix;
 use tidewarp::{ColumnKind, Context, Model, ModelSpec, Scenario, ScenarioError, Table};
+use tidewarp_model::LpSet;
 
 const IS_THE_PROGRAM: &str = "LARGE_CALLS_PROGRAM";
 const LONG_CALL: &str = "a_long_call_that_notes_its_headway_is_not_taken_for_stuck";
+const LONG_WORK: &str = "a_worker_that_computes_in_declared_long_work_is_not_taken_for_stuck";
 const LPS: u32 = 4096;
 const BUDGET_MIB: u64 = 16;
 const INBOX_BYTES: u64 = 256 << 10;
@@ -22,6 +25,8 @@ struct LargeCall {
     passing_items: u64,
     /// Each takes 10 ms, and is noted as headway.
     steps: u64,
+    /// The processor time that its tile's constants take, with no headway noted.
+    long_work: Duration,
 }
 
 impl Model for LargeCall {
@@ -40,6 +45,7 @@ impl Model for LargeCall {
                 rows: count("rows")?,
                 passing_items: count("passing_items")?,
                 steps: root.get("steps").or(0).integer(0..=u64::MAX)?,
+                long_work: Duration::from_millis(root.get("long_work_ms").or(0).integer(0..=u64::MAX)?),
             })
         })
     }
@@ -47,6 +53,12 @@ impl Model for LargeCall {
     fn spec(&self) -> ModelSpec {
         let tables = vec![Table::new("rows", &[("value", ColumnKind::U64)])];
         ModelSpec { tables, ..ModelSpec::new(LPS, 0..1000, 100) }
+    }
+
+    fn constants(&self, lps: &LpSet) {
+        tidewarp::declare_long_work();
+        let end = own_cpu() + self.long_work;
+        while lps.iter().next() == Some(0) && own_cpu() < end {}
     }
 
     fn start(&self, lp: &mut Context<Self>) {
@@ -65,11 +77,18 @@ impl Model for LargeCall {
                 lp.pop_front(0);
             }
             for _ in 0..self.steps {
-                std::thread::sleep(std::time::Duration::from_millis(10));
+                std::thread::sleep(Duration::from_millis(10));
                 tidewarp::note_headway();
             }
         }
     }
+}
+
+/// The fourteenth field counts hundredths of a second, and the fifteenth those in the system.
+fn own_cpu() -> Duration {
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap();
+    let ticks = stat.rsplit_once(')').unwrap().1.split_whitespace().skip(11).take(2);
+    Duration::from_millis(10) * ticks.map(|it| it.parse::<u32>().unwrap()).sum::<u32>()
 }
 
 fn summary_of(scenario: &str, options: &str) -> serde_json::Value {
@@ -102,6 +121,13 @@ fn main() -> ExitCode {
     } else if has("--list") && !has("--ignored") {
         println!("large_calls_keep_real_workers_to_their_budget: test");
         println!("{LONG_CALL}: test");
+        println!("{LONG_WORK}: test");
+    } else if has(LONG_WORK) {
+        // Loading may take three timeouts.
+        let scenario = "model = 'large-call'\nmessages = 0\nrows = 0\npassing_items = 0\nlong_work_ms = 3000";
+        let summary = summary_of(scenario, "--workers 1 --worker-timeout 500ms");
+        assert!(!summary.to_string().contains("does not answer"), "{summary}");
+        assert_eq!(summary["events_committed"], 1);
     } else if has(LONG_CALL) {
         // It outlasts nine timeouts, which is as far as they grow.
         let scenario = "model = 'large-call'\nmessages = 0\nrows = 0\npassing_items = 0\nsteps = 500";

@@ -13,16 +13,22 @@ pub enum Mark {
     Struck(Fault),
 
     Enrolment,
+    /// An epoch began that had not asked some fit machines.
+    FewInvited,
     /// An epoch loaded saved tiles.
     Loading,
     /// A piece was copied again.
     Repair,
+    /// So was a manifest, for a run that could open no epoch.
+    ManifestCopied,
     /// A checkpoint was given other holders, with no epoch of its own.
     Restated,
     /// A holder has told a machine with a surplus copy that it has its own.
     ProofGiven,
     ProofRenewed,
     SurplusFreed,
+    /// On a proof whose giver had lost its copy in the second since.
+    SurplusFreedAfterLoss,
     Cut,
     Assembly,
     ManifestSent,

@@ -4,7 +4,7 @@ use clap::Arg;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tidewarp::{Exit, Models, Needs, RunOptions, Time, Unattended};
 use tidewarp_assign::Rule;
-use tidewarp_import::AllTrips;
+use tidewarp_import::{AllTrips, SavedTables};
 use tidewarp_study::{Counts, Lender, Project, Purpose, Study, Validation, roads_of};
 
 #[derive(clap::Args)]
@@ -65,9 +65,10 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         asked_iterations: None,
     });
     let all_trips = AllTrips::load(&scenario).map_err(Exit::BadInput.mark())?;
+    let tables = SavedTables::beside(&scenario).map_err(Exit::BadInput.mark())?;
     let mut names = purpose.outputs();
     names.extend(Validation::FILES.into_iter().filter(|_| surveys.are_given()).map(String::from));
-    let files = surveys.into_files().chain([(AllTrips::FILE, all_trips)]);
+    let files = surveys.into_files().chain([(AllTrips::FILE, all_trips), (SavedTables::FILE, tables)]);
     let files = files.filter_map(|(name, bytes)| Some((name.into(), bytes?))).collect();
     let outputs = Needs { names, files, ..Needs::default() };
     let chain = options.run.launcher.start_chain(scenario, &purpose, &options.run.out, outputs, models)?;

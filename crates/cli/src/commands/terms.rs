@@ -33,8 +33,8 @@ pub struct Options {
     /// For the study of a sample: makes a quick estimate on the sample alone, and no verdict on all the trips
     #[arg(long)]
     sample_only: bool,
-    /// The trips that are made with no project, in the form of --project-demand. The study's trips then change by just the
-    /// difference between the tables, which suits fractions and a calibrated study
+    /// The trips that are made with no project, in the form of --project-demand. The study's trips change by the difference
+    /// between the two. A calibrated study needs it [default: the table that was imported]
     #[arg(long, value_name = "FILE", requires = "project_demand")]
     pub base_demand: Option<PathBuf>,
     /// Lets the trips between two places follow their cost to this power, such as -0.3, so that a faster road draws new traffic.

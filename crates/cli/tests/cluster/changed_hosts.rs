@@ -5,7 +5,6 @@ use std::fs;
 use reqwest::Method;
 use tidewarp_api::INCOMPLETE_HEADER;
 use tidewarp_catalog::files;
-use tidewarp_checkpoint::Outcome;
 use tidewarp_node::RealDisk;
 
 use crate::job::{ENDLESS, Job, command, settings, submission};
@@ -90,10 +89,6 @@ fn in_another_cluster_a_disk_that_missed_a_deletion_does_not_bring_the_run_back(
 fn a_cluster_that_began_with_copies_of_anothers_disks_does_not_take_its_later_deletions() {
     let mut first = Cluster::start(3);
     finish(&first, RUN);
-    // Otherwise the finish would have to be proved again, and two machines cannot do that for three copies.
-    let catalog = || Some(files::read(&RealDisk::inside(first.data(0))).ok()?.catalog);
-    let is_finished = || Some(catalog()?.entry(RUN.parse().unwrap())?.outcome == Outcome::Finished);
-    eventually("a disk to have the finish", || is_finished().filter(|&it| it));
     let id = switch_off(&mut first);
     let second = first.beside(2);
     (0..2).for_each(|machine| copy(&first.data(machine).join("saved"), &second.data(machine).join("saved")));

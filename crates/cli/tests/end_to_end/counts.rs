@@ -21,7 +21,7 @@ fn a_count_is_set_against_its_own_direction() {
         ("link_id,count\nmain,1\n", &[1000.0][..]),
         ("link_id,from_node_id,to_node_id,count\nmain,1,2,1\nmain,2,1,1\n", &[900.0, 100.0]),
         ("link_id,approach,lane,count\nmain,EB,1,1\nmain,EB,2,1\nmain,WB,1,1\n", &[900.0, 100.0]),
-        ("A,B,dir,count\n1,2,A to B,1\n1,2,reverse,1\n1,2,Both directions,1\n", &[900.0, 100.0, 1000.0]),
+        ("A,B,dir,count\n1,2,A to B,1\n1,2,reverse,1\n1,2,Both directions,9\n", &[900.0, 100.0, 1000.0]),
         (
             "screenline,link_id,direction,count\nriver,main,EB,\nriver,main,WB,\nriver,,WB,1\nriver,,,1\n",
             &[100.0, 1000.0],
@@ -35,8 +35,8 @@ fn a_count_is_set_against_its_own_direction() {
             &[1000.0],
         ),
         ("A,B,Volume\n2,1,1\n", &[100.0]),
-        ("A,B,dir,count\n1,2,AB,1\n1,2,BA,1\n1,2,Two-way,1\n", &[900.0, 100.0, 1000.0]),
-        ("link_id,direction,count\nmain,WB,1\nmain,Eastbound,1\nmain,both,1\n", &[100.0, 900.0, 1000.0]),
+        ("A,B,dir,count\n1,2,AB,1\n1,2,BA,1\n1,2,Two-way,9\n", &[900.0, 100.0, 1000.0]),
+        ("link_id,direction,count\nmain,WB,1\nmain,Eastbound,1\nmain,both,9\n", &[100.0, 900.0, 1000.0]),
         (
             "Counts, May\n\nLink ID;From;To;Count\nmain;7:00 AM;8:00 AM;990\nmain;7am;8am;NA\n;;;\nTotal;;;990\n",
             &[1000.0],

@@ -56,7 +56,7 @@ fn a_ranking_is_the_same_on_workers_after_a_cancel_and_a_kill() {
     command.exits_with(3);
     let status = rig.status("rough");
     assert!(status["state"] == "stopped" && status["settled"] == false, "{status}");
-    assert!(rig.ok("status rough").contains("widen (no verdict)"));
+    assert!(rig.ok("status rough").contains("widen (no verdict yet)"));
     rig.ok("report rough");
     assert_eq!(rig.page("rough")["ranking"]["projects"][0]["doubts"][0]["cause"], "cut_short");
 
@@ -115,4 +115,23 @@ fn iterations_go_to_projects_in_doubt_and_a_stop_leaves_the_verdicts_so_far() {
     let rows = rig.rows("board/ranking.csv");
     let [bridge, jam] = [0, 1].map(|row| rows[row][9].parse::<u32>().unwrap());
     assert!(bridge < jam && rows[0][8] == "true" && rows[1][4] == "unknown", "{rows:?}");
+}
+
+/// With two seeds the noise is wide enough to hide a step, and a lone project's place is never in doubt.
+#[test]
+fn a_project_whose_figure_still_moves_has_not_settled_in_fewer_iterations_than_any_is_given_by_default() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("assign town/scenario.toml --out study");
+    let has_moved = [3, 4, 5].map(|count| {
+        rig.ok(&format!("rank study town/project.toml --seeds 2 --iterations {count} --out after-{count}"));
+        let ranked = &rig.json(&format!("after-{count}/ranking.json"))["projects"][0];
+        let figure = |pointer| ranked.pointer(pointer).and_then(Value::as_f64).unwrap().abs();
+        let has_moved = figure("/steps/iterations") > 0.01 * figure("/vehicle_hours_saved/mean");
+        let warns = ranked["warnings"].to_string().contains(&format!("after only {count} iterations"));
+        assert!(ranked["effect"] == "saves" && warns == has_moved, "{ranked}");
+        assert!(!has_moved || ranked["settled"] == false, "{ranked}");
+        has_moved
+    });
+    assert!(has_moved.contains(&true));
 }

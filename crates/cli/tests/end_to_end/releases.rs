@@ -153,6 +153,8 @@ fn finished_ones_keep_their_figures(release: &str) {
         }
         runs.iter().for_each(|run| assert!(rig.ok(&format!("verify {out}/{run}")).contains("both digests")));
     }
+    let says_converged = rig.ok("resume study").starts_with("Converged");
+    assert_eq!(rig.json("study/study.json")["converged"], says_converged);
     rig.ok("compare study --project project.toml --seeds 2 --iterations 4 --sequential --out again");
     assert!(rig.json("again/comparison.json")["vehicle_hours_saved"]["mean"].as_f64() > Some(0.0));
 }

@@ -53,11 +53,54 @@ fn a_refusal_of_counts_comes_with_a_draft_that_works() {
             "link_id,hour,pedal_cycles,cars_and_taxis,all_hgvs,all_motor_vehicles\nmain,7,5,900,90,990\n",
             &[990.0],
         ),
+        ("link_id,from,to,count (PCU)\nmain,07:00,08:00,1200\n", &[1200.0]),
+        ("link_id,from,to,EB,WB,Total\nmain,07:00,08:00,300,149,449\n", &[449.0]),
+        ("link_id,07:00,07:15\nmain,380,370\n", &[380.0, 370.0]),
+        ("link_id,Hour Ending,count\nmain,08:00,449\n", &[449.0]),
         ("link_id,Anzahl\nmain,990\n", &[990.0]),
         ("link_id,lane,count\nmain,1,400\nmain,2,600\nmain,Querschnitt,1000\n", &[1000.0, 1000.0]),
     ] {
         assert_eq!(counted(&rig, counts), (expected.into(), true), "{counts}");
     }
+}
+
+#[test]
+fn a_title_that_changes_the_counts_is_asked_about() {
+    let rig = study();
+    rig.write("study/counts.csv", "Table 2: traffic in thousands\nlink_id,count\nmain,0.5\n");
+    rig.refuses("report study", "the title above the heading says `thousands`");
+    for (counts, is_asked) in [
+        ("Table 2: traffic in thousands\nlink_id,count (thousands)\nmain,0.5\n", false),
+        ("All flows in PCU\nlink_id,count\nmain,500\n", true),
+        ("Flows (PCU), morning\nlink_id,count\nmain,500\n", true),
+        ("Flows in vehicles and in PCU\nlink_id,count,PCU\nmain,500,612\n", false),
+        ("Survey of 2025. PCU factors are in the annex\nlink_id,count\nmain,500\n", false),
+        ("Counts in Thousand Oaks\nlink_id,count\nmain,500\n", false),
+    ] {
+        assert_eq!(counted(&rig, counts), (vec![500.0], is_asked), "{counts}");
+    }
+}
+
+#[test]
+fn a_count_of_both_directions_is_not_kept_beside_its_parts() {
+    let rig = study();
+    for (rows, expected) in [
+        ("EB,300 WB,149 Both,449", &[300.0, 149.0][..]),
+        ("Total,450 EB,300 WB,149", &[300.0, 149.0]),
+        ("EB,300 WB,0 Both,300", &[300.0, 0.0]),
+        ("EB,300 WB,149 Both,449 EB,200 WB,100 Both,300", &[300.0, 149.0, 200.0, 100.0]),
+        ("EB,300 Both,300", &[300.0, 300.0]),
+        ("EB,300 WB,149 Both,600", &[300.0, 149.0, 600.0]),
+    ] {
+        let rows = String::from_iter(rows.split(' ').map(|row| format!("main,{row}\n")));
+        let counts = format!("link_id,direction,count\n{rows}");
+        assert_eq!(counted(&rig, &counts), (expected.into(), false), "{counts}");
+    }
+    rig.write("both.csv", "link_id,direction,count\nmain,EB,800\nmain,WB,150\nmain,Both,950\n");
+    rig.start("calibrate study --counts both.csv --rounds 1 --sequential --out fitted")
+        .exits_with(0)
+        .says("only add up their road's directions: 1");
+    assert_eq!(figures(&rig.json("fitted/calibration.json")["counts"], "count"), [800.0, 150.0]);
 }
 
 #[test]
@@ -109,6 +152,18 @@ fn a_statement_reaches_a_study_and_a_calibration() {
     statement(["'vehicles'"; 2]);
     rig.assign("--counts z.toml", "again");
     assert_eq!(figures(&rig.page("again")["counts"]["counts"], "counted"), [500.0]);
+}
+
+#[test]
+fn a_calibration_and_a_validation_give_a_count_of_the_whole_run_one_geh() {
+    let rig = study_of("o,d,trips\n1,2,1800\n", "--period 06:00-09:00");
+    rig.write("all.csv", "link_id,count\na,2400\n");
+    rig.write("all.toml", "[[table]]\nfile = 'all.csv'\nperiod = 'run'\n");
+    rig.ok("calibrate study --counts all.toml --rounds 1 --sequential --out fitted");
+    rig.assign("--counts all.toml", "again");
+    // That of 600 an hour against 800.
+    assert_eq!(figures(&rig.json("fitted/calibration.json")["counts"], "geh_before"), [7.56]);
+    assert!((figures(&rig.page("again")["counts"]["counts"], "geh")[0] - 7.56).abs() < 0.01);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The requests that a client makes.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -151,6 +152,16 @@ impl Run {
             self.ask_if_known(&declaration("/dead", dead)?).await?;
         }
         self.post("/resume", &Resumption { settings: Some(settings), recompute, dead: dead.into() }).await
+    }
+
+    /// Shows that the run is still wanted, so that no deletion which is adopted later holds for it. One that has stopped is resumed.
+    pub async fn remind(&self) -> Result<(), Error> {
+        // A ticket that quotes no command gets a resumption taken only if there is nothing to do, and then it needs no epoch.
+        let path = format!("/resume?after={}", RandomState::new().hash_one(self.id) as u32);
+        match self.command(Method::POST, &path, "application/json", Bytes::new()).await {
+            Err(Error::Refused(_)) => self.post("/resume", &Resumption::default()).await,
+            answer => answer,
+        }
     }
 
     /// [Holds](Settings::held) a finished run, or leaves it to the agents' `--keep`.

@@ -114,7 +114,11 @@ impl Index {
                 self.list(name, *checksum, None);
             }
             Amendment::Unlist(name) => {
-                self.files.retain(|file, _| !file.starts_with(name));
+                // Paths are ordered by their parts, so all that is under a name follows it.
+                let later = self.files.range(name.clone()..).map(|(file, _)| file);
+                for file in Vec::from_iter(later.take_while(|file| file.starts_with(name)).cloned()) {
+                    self.files.remove(&file);
+                }
                 self.names.remove(name);
             }
             Amendment::Claim(name) => _ = self.names.insert(name.clone()),

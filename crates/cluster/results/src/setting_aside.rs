@@ -33,19 +33,26 @@ impl Folder {
         [Self::INDEX, Self::SET_ASIDE].iter().try_for_each(|name| self.check_no_links(name))
     }
 
-    /// Comes just before a draft takes this name. Gives the lock on the index, to hold until it has.
-    pub(crate) fn prepare_for(&self, draft: &Path, name: &Path, after: Option<usize>) -> Result<File, Error> {
-        let checksum = Checksum::of_file(draft).map_err(self.failed(name))?;
+    /// Comes just before each of these drafts takes the name beside it. Gives the lock on the index, to hold until they have.
+    pub(crate) fn prepare_for(&self, drafts: &[[&Path; 2]], after: Option<usize>) -> Result<File, Error> {
+        let mut names = Vec::new();
+        for &[draft, name] in drafts {
+            names.push((name, Checksum::of_file(draft).map_err(self.failed(name))?));
+        }
         let (index, lock) = self.update(|index| {
-            if !is_run_file(name) {
-                index.names.insert(top_of(name).into());
+            for &(name, checksum) in &names {
+                if !is_run_file(name) {
+                    index.names.insert(top_of(name).into());
+                }
+                index.list(name, checksum, after);
             }
-            index.list(name, checksum, after);
         })?;
-        match self.metadata(name)? {
-            _ if self.may_destroy(name, &index)? => {}
-            Some(found) if found.is_file() => self.keep_a_copy(name)?,
-            _ => self.set_aside(name)?,
+        for (name, _) in names {
+            match self.metadata(name)? {
+                _ if self.may_destroy(name, &index)? => {}
+                Some(found) if found.is_file() => self.keep_a_copy(name)?,
+                _ => self.set_aside(name)?,
+            }
         }
         Ok(lock)
     }
@@ -114,7 +121,7 @@ mod tests {
             fs::write(&draft, "new").unwrap();
             let replace = || {
                 start.wait();
-                Folder::at(place.path()).prepare_for(&draft, "report.html".as_ref(), None).unwrap();
+                Folder::at(place.path()).prepare_for(&[[&draft, "report.html".as_ref()]], None).unwrap();
             };
             std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(replace))));
             assert_eq!(fs::read(place.path().join("set-aside/report.html")).unwrap(), b"mine");

@@ -1,10 +1,11 @@
 //! How files come to be in a folder all at once or not at all, and how they leave it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::Deref;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, PoisonError};
 
@@ -61,6 +62,12 @@ impl Writer {
 
     pub fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<(), Error> {
         self.publish_for_good(self.draft(bytes)?, name.as_ref(), None)
+    }
+
+    /// As [`Self::write`] for each, but with one change of the index, which takes as long as the index is.
+    pub fn write_all(&self, files: &[(PathBuf, impl AsRef<[u8]>)]) -> Result<(), Error> {
+        let drafts = files.iter().map(|(name, bytes)| Ok((self.draft(bytes.as_ref())?, name.as_path())));
+        self.publish_together(drafts, None)
     }
 
     pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
@@ -176,14 +183,34 @@ impl Writer {
         name: &Path,
         after: Option<usize>,
     ) -> Result<(), Error> {
-        if self.spares(name)? {
+        self.publish_together([Ok((draft, name))], after)
+    }
+
+    fn publish_together<'n>(
+        &self,
+        drafts: impl IntoIterator<Item = Result<(Draft, &'n Path), Error>>,
+        after: Option<usize>,
+    ) -> Result<(), Error> {
+        let (mut wanted, mut tops) = (Vec::new(), BTreeSet::new());
+        for named in drafts {
+            let (draft, name) = named?;
+            if !self.spares(name)? {
+                self.check_inside(name)?;
+                if tops.insert(top_of(name)) {
+                    self.make_room(name, top_of(name) != name)?;
+                }
+                wanted.push((draft, name));
+            }
+        }
+        if wanted.is_empty() {
             return Ok(());
         }
-        self.make_room(name, top_of(name) != name)?;
-        let lock = self.prepare_for(draft.path(), name, after)?;
-        self.publish(draft, name)?;
+        let parents = BTreeSet::from_iter(wanted.iter().map(|&(_, name)| parent_of(name)));
+        let paths = Vec::from_iter(wanted.iter().map(|(draft, name)| [draft.path(), name]));
+        let lock = self.prepare_for(&paths, after)?;
+        wanted.into_iter().try_for_each(|(draft, name)| self.publish(draft, name))?;
         drop(lock);
-        self.sync_names(parent_of(name))
+        parents.into_iter().try_for_each(|parent| self.sync_names(parent))
     }
 
     /// The indexes are this folder's and that of `top`.
@@ -216,7 +243,8 @@ impl Writer {
 
     fn remove_by(&self, name: &Path, remove: impl Fn(&Path) -> Result<(), Error>) -> Result<(), Error> {
         self.check_inside(name)?;
-        if self.owns(name)? && self.has(name)? {
+        // Most of a chain's runs never come to its folder, and for those the index need not be read.
+        if self.has(name).unwrap_or(true) && self.owns(name)? {
             remove(name)?;
             if !self.has(name)? {
                 self.amend_later(Amendment::Unlist(name.into()));
@@ -283,7 +311,7 @@ impl Folder {
         draft.as_file().sync_data().map_err(self.failed(name))?;
         self.check_free(name)?;
         self.check_not_moved_on()?;
-        let lock = self.prepare_for(draft.path(), name.as_ref(), None)?;
+        let lock = self.prepare_for(&[[draft.path(), name.as_ref()]], None)?;
         // A summary gets its name under the same lock.
         self.check_not_moved_on()?;
         draft.persist(self.place(name)).map_err(self.failed(name))?;

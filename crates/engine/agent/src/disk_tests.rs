@@ -184,7 +184,7 @@ fn every_pass_reads_the_files_in_one_order_as_others_come() {
     let order_of = |pass: u32| -> Vec<FileId> {
         holdings.add_manifest(&held_here(RunId((2 * pass + 1).into())));
         let task = scrubber.next_task(SCRUB_PASS * pass, &holdings, &catalog, 1000);
-        scrubber.note_done(Vec::new());
+        scrubber.note_done(Vec::new(), &mut Default::default());
         let Some(Task::Scrub { unread, .. }) = task else { panic!("a pass is due") };
         unread.into_iter().filter(|file| file.run().0 % 2 == 0).collect()
     };

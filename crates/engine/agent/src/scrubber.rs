@@ -3,9 +3,10 @@
 //! Each scrub finds the files that are gone or have been written to, which is cheap. It also reads a few in full, so
 //! that a *pass* of many scrubs finds any that have decayed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_checkpoint::FileId;
+use tidewarp_checkpoint::{FileId, Flaws};
 use tidewarp_messages::timing::{READ_HANG, SCRUB, SCRUB_PASS};
 
 use super::catalog_keeper::CatalogKeeper;
@@ -33,6 +34,8 @@ pub struct Scrubber {
     stood: Option<Duration>,
     /// How long it has lately stood between two steps.
     pub usual_time: Duration,
+    /// Since the scrub under way began. It may have looked for them before.
+    written: BTreeSet<FileId>,
 }
 
 impl Scrubber {
@@ -89,7 +92,14 @@ impl Scrubber {
         self.stood?.checked_sub(READ_HANG)
     }
 
-    pub fn note_done(&mut self, unread: Vec<FileId>) {
+    pub fn note_written(&mut self, file: FileId) {
+        self.written.extend(self.unread.is_none().then_some(file));
+    }
+
+    /// Strikes off the flaws that a write has overtaken.
+    pub fn note_done(&mut self, unread: Vec<FileId>, flaws: &mut Flaws) {
+        let written = std::mem::take(&mut self.written);
+        flaws.bad.retain(|file| !written.contains(file));
         self.scrubbed_at = self.scrub_began.unwrap_or_default();
         self.read_at = self.pass_began.filter(|_| unread.is_empty()).unwrap_or(self.read_at);
         self.unread = Some(unread);

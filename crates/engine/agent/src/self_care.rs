@@ -126,7 +126,7 @@ impl Agent {
             return;
         };
         let Some(workers) = &mut member.local_workers else { return };
-        let is_getting_on = workers.excuse_waits(now, &usages) | workers.note_headway(now, &usages);
+        let is_getting_on = workers.note_headway(now, &usages) | workers.excuse_waits(now, &usages);
         // A machine that is known to be sick is at work only because it is needed, and restarts would not cure it.
         match workers.look(now, usages, crowding).filter(|_| self.health.ailment().is_none()) {
             None | Some(Finding::Nothing) => {}

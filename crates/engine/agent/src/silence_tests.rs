@@ -117,6 +117,21 @@ fn the_worker_timeout_does_not_count_waits_for_a_core() {
 }
 
 #[test]
+fn a_worker_in_long_work_is_waited_for_while_it_computes_however_little_of_a_core_it_gets() {
+    let (timeout, work) = (Duration::from_secs(2), Duration::from_secs(100));
+    for slowness in [1, 100] {
+        let usage = |now: Duration| Usage {
+            is_in_long_work: true,
+            is_asleep: now > work,
+            ..in_line(now.min(work) / slowness)
+        };
+        let (reason, time) = complaint_beside(Some(0.9), timeout, usage);
+        assert_eq!(reason, "worker 0 does not answer");
+        assert!((102..=103).contains(&time.as_secs()), "{time:?}");
+    }
+}
+
+#[test]
 fn a_worker_that_gets_no_core_is_replaced_at_once_only_if_a_trial_gets_one() {
     let complaint =
         |share| complaint_beside(Some(share), Duration::from_secs(10), |_| in_line(Duration::ZERO));

@@ -25,6 +25,8 @@ pub struct Usage {
     pub lp: Option<LpId>,
     /// Whether its input is being fetched, it is making something that the machine's workers share, or its model notes headway.
     pub is_preparing: bool,
+    /// Whether its model has declared the call that it is in to be long. Any processor time then counts as headway.
+    pub is_in_long_work: bool,
     /// The core that it was last on, and for how long the machine has had that core. A virtual machine's host can withhold one.
     pub core: Option<(u32, Duration)>,
 }
@@ -32,7 +34,7 @@ pub struct Usage {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Finding {
     Nothing,
-    /// A worker was in line for a core and got none, and no trial shows whether another would.
+    /// A worker was in line for a core and got none, and no trial shows whether another would. Or it got little, in long work.
     NeedsTrial,
     /// This worker was mostly being waited for, and hardly ran.
     Idle(WorkerId),
@@ -101,12 +103,17 @@ impl Vigil {
         let awaited = self.awaited.iter().filter(|&(_, &time)| time > (now - *then) / 2);
         let idle = awaited.map(|(&worker, _)| worker).filter(is_idle);
         let is_in_line = |worker: &WorkerId| usages[worker].is_runnable;
-        Some(match idle.min_by_key(is_in_line) {
+        // A new worker would have to begin that work again. If the machine is starved, its trials will show that.
+        let is_getting_on = |worker: &WorkerId| {
+            let now = &usages[worker];
+            (now.is_preparing || now.is_in_long_work) && now.cpu > before[worker].cpu
+        };
+        Some(match idle.min_by_key(|it| (is_getting_on(it), is_in_line(it))) {
             None => Finding::Nothing,
             Some(it) if was_withheld(&before[&it], &usages[&it]) && excuses.allow_one(now) => {
                 Finding::Nothing
             }
-            Some(it) if is_in_line(&it) && to_be_had.is_none() => Finding::NeedsTrial,
+            Some(it) if is_getting_on(&it) || (is_in_line(&it) && to_be_had.is_none()) => Finding::NeedsTrial,
             Some(it) => Finding::Idle(it),
         })
     }

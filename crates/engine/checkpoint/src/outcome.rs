@@ -60,7 +60,8 @@ pub enum StopReason {
     #[error("{0} coordinators in a row were lost while they took up this run, so it may be what ends them")]
     CoordinatorsLost(u32),
     #[error(
-        "no room: {copies} copies are needed, and only {present} disks take writes{absent}. Delete some runs"
+        "too few disks take writes: {present} do, and {copies} copies are needed{absent}. \
+         Mend what they report, or delete some runs if they have no room"
     )]
     DisksFull { present: u32, copies: u32, absent: Absent },
     /// It only refuses a submission, and so is never saved.

@@ -84,17 +84,7 @@ impl Coordinator {
         let revised = match entry.filter(|entry| entry.changed > 0) {
             // An earlier release saved it, or every copy of the catalog in reach has lost it.
             None => return self.take_found(&furthest.into()),
-            // The catalog has no note of a run's checkpoints while that is at work.
-            Some(old)
-                if old.lineage != present
-                    && old.outcome == Outcome::Running
-                    && furthest.manifest != old.manifest
-                    && furthest.gvt >= old.gvt =>
-            {
-                let Entry { outcome, standing, manifest, gvt, saved, settled, .. } = furthest;
-                let outcome = if outcome == Outcome::Finished { outcome } else { Outcome::Running };
-                Entry { outcome, standing, manifest, gvt, saved, settled, ..old.clone() }
-            }
+            Some(old) if old.lineage != present && has_gone_on(old, &furthest) => taken_to(furthest, old),
             // Further checkpoints are left for the run's next epoch to take up.
             Some(old) if furthest.gvt > old.gvt && old.standing != Standing::CatchingUp => {
                 Entry { standing: Standing::CatchingUp, ..old.clone() }
@@ -112,11 +102,29 @@ pub fn unsaved_entry(run: RunId, roster: &Roster) -> Option<Entry> {
     Some(Entry { saved: CheckpointId::default(), ..entry })
 }
 
-/// What the manifests alone make of a run, given those on each disk.
-pub fn entry_on(disks: &[Vec<ManifestSummary>]) -> Option<Entry> {
+/// What becomes of another cluster's entry, if it has one, given the run's manifests on each disk. The queue may start the run
+/// before any machine has told of those, so this cannot be left to the census.
+pub fn entry_on(disks: &[Vec<ManifestSummary>], old: Option<&Entry>) -> Option<Entry> {
     let tidied = disks.iter().filter(|it| matches!(&it[..], [only] if only.outcome == Outcome::Finished));
     let reach = Reach { disks: disks.len().max(2), tidied: tidied.count() };
-    furthest(&Vec::from_iter(disks.iter().flatten()), reach)
+    let furthest = furthest(&Vec::from_iter(disks.iter().flatten()), reach)?;
+    Some(match old {
+        Some(old) if old.history == furthest.history && has_gone_on(old, &furthest) => {
+            taken_to(furthest, old)
+        }
+        _ => furthest,
+    })
+}
+
+/// The catalog has no note of a run's checkpoints while that is at work.
+fn has_gone_on(old: &Entry, furthest: &Entry) -> bool {
+    old.outcome == Outcome::Running && furthest.manifest != old.manifest && furthest.gvt >= old.gvt
+}
+
+fn taken_to(furthest: Entry, old: &Entry) -> Entry {
+    let Entry { outcome, standing, manifest, gvt, saved, settled, .. } = furthest;
+    let outcome = if outcome == Outcome::Finished { outcome } else { Outcome::Running };
+    Entry { outcome, standing, manifest, gvt, saved, settled, ..old.clone() }
 }
 
 #[derive(Clone, Copy, Default)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_catalog::{CommandId, Decisions, Entry, Heads, Item, SavedSettings, Standing, Ticket};
+use tidewarp_catalog::{CommandId, Decisions, Detail, Entry, Heads, Item, SavedSettings, Standing, Ticket};
 use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
 use tidewarp_messages::{Command, Refusal};
 
@@ -134,7 +134,10 @@ impl Coordinator {
         match (self.record.entry(run), self.jobs.get(&run)) {
             _ if self.record.runs.is_deleted(run) => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
-            (Some(_), _) => Ok(Accepted::AwaitsDisks(Kind::Submission)),
+            (Some(entry), _) => {
+                with_lost_settings(entry, &intent).into_iter().for_each(|entry| self.record.amend(entry));
+                Ok(Accepted::AwaitsDisks(Kind::Submission))
+            }
             (None, Some(job)) if job.history != history => Err(Refusal::OtherScenario(run)),
             (None, _) if self.is_unreadable(run) => Err(Refusal::OtherFormat(run)),
             (None, None) => {
@@ -282,6 +285,18 @@ impl Coordinator {
         }
         Ok(Accepted::AwaitsDisks(Kind::Cancel))
     }
+}
+
+/// A run that was entered from its manifests has no settings for the queue to go by, but a repeat of its submission brings them.
+fn with_lost_settings(entry: &Entry, repeat: &Intent) -> Option<Entry> {
+    let is_lost = entry.outcome == Outcome::Running && entry.settings().is_none();
+    let agrees = |it: &&Settings| {
+        it.check().is_ok()
+            && (it.copies, it.most_runs_at_once(), it.held, Some(it.patience))
+                == (entry.demand.copies, entry.demand.runs_at_once, entry.is_held(), entry.patience())
+    };
+    let settings = repeat.settings().filter(|_| is_lost).filter(agrees)?;
+    Some(Entry { detail: Detail::Settings(SavedSettings::of(settings)), ..entry.clone() })
 }
 
 /// Whether the run is already as a resumption wants it, and no other command stands to change that.

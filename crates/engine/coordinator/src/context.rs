@@ -48,6 +48,8 @@ pub enum JobEvent {
     FellShort,
     /// A repair has a checkpoint to go by, with all that it cannot do without.
     FoundPieces,
+    /// Every piece of the run's last checkpoint has been found, but no epoch can open to save that again.
+    ProvedEnd,
     /// All that was found on these disks has its copies on machines that stay.
     Searched(Search),
     /// The coordinator is about to build the run's model and start it.

@@ -53,6 +53,8 @@ pub struct Election {
     pub has_empty_disk: bool,
     /// Whether it has abdicated since it last took a census, or learnt that a checkpoint was saved.
     has_had_turn: bool,
+    /// Whether that is only an abdication which a failing register may have kept the challenger from taking up.
+    may_have_abdicated_in_vain: bool,
     /// The manifests of the runs that had started when it last left office.
     left_behind: Vec<CheckpointId>,
     /// As a failing register put it out of office, which gives no run a new patience.
@@ -126,6 +128,7 @@ impl Election {
             is_draining: false,
             has_empty_disk: false,
             has_had_turn: false,
+            may_have_abdicated_in_vain: false,
             left_behind: Vec::new(),
             shortages: Shortages::new(),
             deferring_since: None,
@@ -485,6 +488,9 @@ impl Election {
         }
         // Another coordinator may have seen a shortage end.
         self.shortages.retain(|_, _| old.incarnation == self.config.incarnation);
+        if std::mem::take(&mut self.may_have_abdicated_in_vain) {
+            self.has_had_turn &= old.incarnation != self.config.incarnation;
+        }
         let claim = Record {
             cluster: self.config.cluster,
             term: old.term.max(self.term).saturating_add(1),
@@ -544,8 +550,10 @@ impl Election {
         if let Role::Leader(leadership) = std::mem::replace(&mut self.role, Role::Follower { heard_at: None })
         {
             tracing::warn!(term = self.term, reason, "no longer coordinating the cluster");
-            self.has_had_turn |=
+            let gave_way =
                 leadership.coordinator.is_abdicating() && leadership.coordinator.succession.is_tied;
+            self.may_have_abdicated_in_vain = gave_way && !self.has_had_turn;
+            self.has_had_turn |= gave_way;
             self.left_behind = started_manifests(leadership.coordinator.record()).collect();
             leadership.coordinator.resign(outbox);
             self.leader = None;

@@ -473,8 +473,17 @@ impl Job {
                 (self.machines_tried, self.had_idle_machines) = (findings.able_to_work(), false);
                 self.planned_at = context.now;
                 let resumed_with = self.intent.settings().filter(|_| is_resumed);
+                let is_proof = self.intent == Intent::Continue && base.proves_end_of(entry);
                 let plan = match plan_epoch(findings, base, launch, resumed_with, context) {
                     Ok(plan) => plan,
+                    Err(_) if is_proof => {
+                        context.events.extend([
+                            JobEvent::Dismiss(recovery.epoch),
+                            JobEvent::ProvedEnd,
+                            JobEvent::Done,
+                        ]);
+                        return Ok(());
+                    }
                     Err(end) => return recovery.end(end, context),
                 };
                 findings.check_for_a_host(context)?;

@@ -621,6 +621,10 @@ impl Coordinator {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
             JobEvent::FellShort => self.repairs.note_shortfall(run),
             JobEvent::FoundPieces => self.repairs.note_pieces_found(run),
+            JobEvent::ProvedEnd => {
+                let entry = self.record.entry(run).expect("only an entry awaits a proof");
+                self.record.enter(Entry { outcome: Outcome::Finished, turn: Turn::Queued, ..entry.clone() });
+            }
             JobEvent::Searched(search) => self.repairs.note_search(run, search),
             JobEvent::Attempt => attempts::note(&mut self.record, run),
             JobEvent::Cleared => attempts::forget(&mut self.record, run),

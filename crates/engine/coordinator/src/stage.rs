@@ -96,7 +96,9 @@ impl Stage {
         }
         let copies = if let Self::Recovering(recovery) = self { recovery.needs.copies } else { 0 };
         let others_may_do = roster.is_contested(now) && roster.known().count() > copies;
-        let extension = if left_out > 0 || others_may_do { timing::FURTHER_TRIES } else { Duration::ZERO };
+        let is_stale = matches!(self, Self::Recovering(recovery) if recovery.has_stale_inventory(roster));
+        let may_find_more = left_out > 0 || others_may_do || is_stale;
+        let extension = if may_find_more { timing::FURTHER_TRIES } else { Duration::ZERO };
         now < deadline + extension || (others_may_do && roster.may_be_cut_off())
     }
 

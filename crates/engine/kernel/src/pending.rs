@@ -69,6 +69,11 @@ impl<E: Pod + Ord> Pending<E> {
             .for_each(|offset| prefetch(std::ptr::from_ref(self).wrapping_byte_add(offset)));
     }
 
+    /// Asks for where [`Pending::push`] writes, on the rungs that a visit does not read.
+    pub fn prefetch_ends(&self) {
+        self.rungs[FAR..RUNGS - 1].iter().for_each(|rung| prefetch_end(&rung.events));
+    }
+
     pub fn earliest(&self) -> Time {
         self.rungs.iter().map(|rung| rung.earliest).fold(Time::MAX, Time::min)
     }
@@ -200,6 +205,14 @@ impl<E: Pod> Rung<E> {
     fn move_to(&mut self, events: &mut Vec<Envelope<E>>) {
         events.append(&mut self.events);
         self.earliest = Time::MAX;
+    }
+}
+
+/// Asks for the lines that a list's next values will be written to.
+pub fn prefetch_end<T>(list: &[T]) {
+    if !list.is_empty() {
+        let end = list.as_ptr_range().end;
+        (0..WRITE_AHEAD_BYTES).step_by(64).for_each(|ahead| prefetch(end.wrapping_byte_add(ahead)));
     }
 }
 

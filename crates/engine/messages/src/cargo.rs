@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{PORTION_BYTES, Parcel};
 use tidewarp_rows::{Block, BlockSpan, Slice};
 
+use crate::repair::{Gift, Repair};
 use crate::{Message, ToAgent, ToCoordinator, encode};
 
 /// A part has only a few times as many, so the list of these is no longer than a manifest's list of parts.
@@ -32,6 +33,7 @@ impl Cargo for Message {
                 slices.iter_mut().flat_map(|(_, sources)| sources).map(|blocks| &mut blocks.bytes).collect()
             }
             Self::ToCoordinator { body: ToCoordinator::Scenario(_, bytes), .. } => vec![bytes],
+            Self::Repair(Repair::Give { gift: Gift::Piece(_, bytes), .. }) => vec![bytes],
             _ => Vec::new(),
         }
     }

@@ -121,7 +121,12 @@ async fn cancel_runs(folder: &Folder, reason: &str, agents: Agents) -> anyhow::R
                 run.cancel(reason).await.map_err(from_client)?;
                 was_going = true;
             }
-            Ok(_) | Err(Error::NotFound(_) | Error::Stopped(_)) => {}
+            // Its submission may be waiting to be listed, and a cancel calls that off.
+            Err(Error::NotFound(_)) => match run.cancel(reason).await {
+                Err(Error::NotFound(_)) => {}
+                answer => was_going = answer.map(|()| true).map_err(from_client)?,
+            },
+            Ok(_) | Err(Error::Stopped(_)) => {}
             Err(error) => return Err(from_client(error)),
         }
     }

@@ -12,7 +12,7 @@ use tidewarp_checkpoint::{HistoryId, Outcome};
 use tidewarp_client::Error;
 use tidewarp_model::Scenario;
 use tidewarp_results::Folder;
-use tidewarp_run::distributed::{Cluster, Found, Start};
+use tidewarp_run::distributed::{Cluster, Found, Start, remind};
 use tidewarp_run::exit::from_client;
 use tidewarp_run::progress::note;
 use tidewarp_run::request::Engine;
@@ -192,9 +192,12 @@ impl Chain<'_> {
         Ok(())
     }
 
-    /// Leaves the last runs of a finished chain to its cluster's `--keep`.
+    /// Leaves the last runs of a finished chain to its cluster's `--keep`. If an earlier command did, it says that they are still wanted.
     pub(crate) fn release_runs(&mut self) -> anyhow::Result<()> {
         if !self.record.holds_runs {
+            let left = self.record.left_with_agents(&self.folder);
+            let own = left.iter().filter(|&id| !self.is_new && !self.record.shared.contains(id));
+            remind(&self.request.engine, &self.access, &Vec::from_iter(own.flat_map(|id| id.parse())));
             return Ok(());
         }
         self.record.unwanted.extend(std::mem::take(&mut self.record.begun).values().map(ToString::to_string));

@@ -373,7 +373,7 @@ impl<'a> Chain<'a> {
         let (files, name) =
             (entry.read(other)?, format!("{ADOPTED}{}", entry.name.trim_start_matches(ADOPTED)));
         let entry = Entry { name, place: Place::Folder(hash_of(&files)), ..entry.clone() };
-        self.write_tables(&entry, &files)?;
+        self.write_tables([(&entry, &files)])?;
         self.enter(entry)
     }
 

@@ -161,7 +161,7 @@ impl Chain<'_> {
         let place = entry.place.hash().cloned().map_or(Place::Discarded, Place::Folder);
         if place != Place::Discarded {
             let tables = entry.read(folder).map_err(|error| Exit::Different.because(format!("{error:#}")))?;
-            self.write_tables(entry, &tables)?;
+            self.write_tables([(entry, &tables)])?;
         }
         self.add(Entry { place, ..entry.clone() })
     }

@@ -72,11 +72,8 @@ impl Chain<'_> {
             return Ok(());
         }
         let began = Instant::now();
-        for entry in &self.record.runs {
-            if let Some(tables) = self.unsaved.tables.get(&entry.run.id) {
-                self.write_tables(entry, tables)?;
-            }
-        }
+        let runs = self.record.runs.iter();
+        self.write_tables(runs.filter_map(|it| Some((it, self.unsaved.tables.get(&it.run.id)?))))?;
         (self.record.wall_s, self.record.cpu_s) = (self.seconds(), self.cpu_seconds());
         self.folder.write_json(RECORD, &self.record)?;
         let Unsaved { discarded, spent, .. } = std::mem::replace(&mut self.unsaved, Unsaved::nothing());
@@ -89,17 +86,21 @@ impl Chain<'_> {
         self.unsaved.tables.get(&entry.run.id).cloned().map_or_else(|| entry.read(&self.folder), Ok)
     }
 
-    pub(crate) fn write_tables(&self, entry: &Entry, files: &Attachments) -> anyhow::Result<()> {
-        let path = copy_path(&entry.name);
-        self.folder.remove_tables(&path)?;
-        for table in &entry.tables {
-            let parts =
-                (0..).map_while(|index| files.get(&attachment_key(&entry.run.id, &table.name, index)));
-            for (index, part) in parts.enumerate() {
-                self.folder.write(path.join(&table.name).join(part_name(index)), part)?;
+    pub(crate) fn write_tables<'e>(
+        &self,
+        runs: impl IntoIterator<Item = (&'e Entry, &'e Attachments)>,
+    ) -> anyhow::Result<()> {
+        let mut all = Vec::new();
+        for (entry, files) in runs {
+            let path = copy_path(&entry.name);
+            self.folder.remove_tables(&path)?;
+            for table in &entry.tables {
+                let parts =
+                    (0..).map_while(|index| files.get(&attachment_key(&entry.run.id, &table.name, index)));
+                all.extend((0..).map(|index| path.join(&table.name).join(part_name(index))).zip(parts));
             }
         }
-        Ok(())
+        Ok(self.folder.write_all(&all)?)
     }
 
     /// The copy stays for as long as a resumed command could need it to make later runs again.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use tidewarp_chain::Resumption;
 use tidewarp_checkpoint::StopReason;
 use tidewarp_results::{Folder, State, Writer};
-use tidewarp_run::distributed::{Cluster, Start, local_files};
+use tidewarp_run::distributed::{Cluster, Start, local_files, remind};
 use tidewarp_run::earlier_runs::with_attached_runs;
 use tidewarp_run::exit::{Exit, from_client};
 use tidewarp_run::finish::{Stopwatch, finish, tell_of_set_aside};
@@ -180,6 +180,8 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
                 cluster.set_copies(cluster.job.run, &interrupt).map_err(from_client)?;
                 request.save(&folder, models)?;
             }
+        } else if let Some(job) = request.engine.job() {
+            remind(&request.engine, &options.access, &[job.run]);
         }
         return Ok(());
     }

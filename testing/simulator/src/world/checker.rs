@@ -54,7 +54,7 @@ pub struct Checker {
     pub cancelled: BTreeSet<RunId>,
     /// The runs of which a resumption has reached an agent since they were last seen to go.
     pub may_be_resumed: BTreeSet<RunId>,
-    /// The members of each epoch by rank, and then its standbys, which it could as well have used.
+    /// The members of each epoch by rank, and then its standbys and the fit machines that it did not invite, which it could as well have used.
     pub members: BTreeMap<EpochId, Vec<MachineId>>,
     /// When each record was made.
     pub lineages: BTreeMap<Lineage, Duration>,
@@ -78,6 +78,8 @@ pub struct Checker {
     pub work: BTreeMap<RunId, Arc<Work>>,
     /// The members that had no part in that.
     pub idle_members: BTreeMap<RunId, Vec<MachineId>>,
+    /// The fit machines that an epoch has not asked to enrol, until it begins.
+    pub uninvited: BTreeMap<EpochId, Vec<MachineId>>,
     pub allotments: Allotments,
 }
 

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewarp_catalog::{Entry, Item, Ticket};
+use tidewarp_catalog::{Decisions, Entry, Item, Ticket};
 use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, Settings, StopReason};
 use tidewarp_coordinator::{Census, Record};
 use tidewarp_messages::{Command, Refusal};
@@ -36,6 +36,8 @@ struct Given {
     /// The register, when the ticket was read.
     writes: usize,
     lineage: Lineage,
+    /// The commands that its ticket quotes.
+    seen: Decisions,
     was_listed: bool,
     was_stopped: bool,
     /// Whether a later record's list was incomplete when it was read or a try of it came, or another record acknowledged it.
@@ -131,13 +133,15 @@ impl World<'_> {
             _ => return Some(command),
         };
         let record = self.register.record.as_ref().filter(|it| it.census != Census::NotTaken)?;
-        let heads = self.decisions_by_the_agents(record, run)?.heads();
+        let seen = self.decisions_by_the_agents(record, run)?;
+        let heads = seen.heads();
         let given = Given {
             run,
             wish,
             read: self.checker.commands.tick(),
             writes: self.register.writes,
             lineage: record.lineage(),
+            seen,
             was_listed: record.entry(run).is_some(),
             was_stopped: record.entry(run).is_some_and(|it| matches!(it.outcome, Outcome::Stopped { .. })),
             met_doubt: self.register.has_forgotten && record.census != Census::Complete,
@@ -151,7 +155,7 @@ impl World<'_> {
         Some(command)
     }
 
-    fn decisions_by_the_agents(&self, record: &Record, run: RunId) -> Option<tidewarp_catalog::Decisions> {
+    fn decisions_by_the_agents(&self, record: &Record, run: RunId) -> Option<Decisions> {
         self.machines.iter().find_map(|it| it.agent.as_ref()?.state.decisions(record, run).ok())
     }
 
@@ -217,8 +221,15 @@ impl World<'_> {
                 && it.was_about_after(own.read)
                 && (own.wish != Wish::Cancel || it.wish != Wish::Cancel)
         };
+        // A guest that no disk names may bring an earlier record's cancel to a list that had seemed complete.
+        let entered = self.register.record.as_ref().map(|it| it.runs.decisions(own.run)).unwrap_or_default();
+        let has_come_to_light = |(ticket, it): (&Ticket, &Given)| {
+            let id = ticket.id_for(&super::stops::CANCELLED);
+            it.lineage != own.lineage && own.wish != Wish::Cancel && entered.has(id) && !own.seen.has(id)
+        };
+        let has_rival = commands.of(own.run).any(is_rival) || commands.given.iter().any(has_come_to_light);
         assert!(
-            own.met_doubt || !is_same_record || may_precede_submission || commands.of(own.run).any(is_rival),
+            own.met_doubt || !is_same_record || may_precede_submission || has_rival,
             "the latest command was refused as overtaken"
         );
     }

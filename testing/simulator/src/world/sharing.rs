@@ -111,7 +111,7 @@ impl World<'_> {
         taken.sum::<Option<usize>>().is_some_and(|it| it == 0 || it + least <= self.sound_machines().count())
     }
 
-    fn is_fit(&self, machine: MachineId) -> bool {
+    pub(super) fn is_fit(&self, machine: MachineId) -> bool {
         !self.was_lately_sick(&self.machines[machine]) && self.is_sound(&self.machines[machine])
     }
 

@@ -83,7 +83,10 @@ impl World<'_> {
 
     pub(super) fn note_freed(&mut self, machine: MachineId, removed: &[String]) {
         for piece in removed.iter().filter_map(|name| PieceId::parse(name)) {
-            self.surplus.0.remove(&(machine, piece));
+            let proved = self.surplus.0.remove(&(machine, piece)).is_some();
+            let left = self.machines.iter().filter(|it| it.disk.holds(&piece.to_string())).count();
+            let is_short = proved && left < *self.copies_of(piece.history.run).start();
+            self.mark_times(Mark::SurplusFreedAfterLoss, is_short.into());
             for (_, known) in self.surplus.0.iter_mut().filter(|(key, _)| key.1 == piece) {
                 known.holders.remove(&machine);
             }

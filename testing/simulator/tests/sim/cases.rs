@@ -78,3 +78,10 @@ fn a_run_goes_on_without_a_coordinator_whose_network_is_slow() {
     let case = Case::parse(include_str!("../../cases/distant-coordinator-stops-a-run.ron")).unwrap();
     (0..MOST_ATTEMPTS).for_each(|attempt| _ = case.attempt(attempt, false));
 }
+
+/// Its bug shows in only about one attempt in four.
+#[test]
+fn a_coordinator_that_no_challenge_can_reach_does_not_stop_the_run() {
+    let case = Case::parse(include_str!("../../cases/cut-off-while-the-register-fails.ron")).unwrap();
+    (0..5 * LEAST_ATTEMPTS).for_each(|attempt| _ = case.attempt(attempt, false));
+}

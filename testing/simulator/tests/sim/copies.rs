@@ -214,3 +214,24 @@ fn no_copy_is_freed_on_a_proof_that_has_outlasted_a_pause_and_a_holder() {
     }
     assert!(stale >= 3, "only {stale} pauses outlasted a proof");
 }
+
+/// No proof can foresee that. The rig demands that the piece has its copies again as soon as after any loss.
+#[test]
+fn a_piece_whose_holder_is_lost_just_after_its_proof_gets_its_copies_again() {
+    let mut short = 0;
+    for (seed, fault) in (1..=12).zip([Fault::EmptyDisk, Fault::DestroyedMachine].into_iter().cycle()) {
+        let blows = [
+            (Fault::PowerCut, 1, 90_000, 20_000),
+            (Fault::StolenTime, 0, 24_000, 1),
+            (Fault::PausedAgent, 1, 0, 300),
+            (fault, 4, 100, 10_000),
+            (Fault::StolenTime, 0, 60_000, 1),
+        ];
+        let story = finish_after(seed, 6, &blows, |plan| {
+            (plan.settings.workers, plan.faults[2].after) = (Some(6), Some(Mark::ProofGiven));
+        });
+        assert!(!needed_an_operator(&story), "{story:?}");
+        short += usize::from(story.marks.contains_key(&Mark::SurplusFreedAfterLoss));
+    }
+    assert!(short >= 3, "only {short} losses fell between a proof and its removal");
+}

@@ -71,16 +71,17 @@ fn three_hundred_machines_survive_losses_with_few_heartbeats_and_makers() {
 /// Cuts the power of a machine, and times how long the next epoch takes to begin.
 #[derive(Default)]
 struct Stopwatch {
-    victim: usize,
+    /// Or else the coordinator.
+    victim: Option<usize>,
     now: Duration,
     struck_at: Option<Duration>,
     delay: Option<Duration>,
 }
 
 impl Script for Stopwatch {
-    fn aim(&mut self, drawn: Aim, _coordinator: Option<usize>) -> Aim {
+    fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
         self.struck_at = Some(self.now);
-        Aim { victim: Some(self.victim), length: Duration::from_secs(10), ..drawn }
+        Aim { victim: self.victim.or(coordinator), length: Duration::from_secs(10), ..drawn }
     }
 
     fn slowness(&self, _drawn: u32) -> u32 {
@@ -98,24 +99,35 @@ impl Script for Stopwatch {
     }
 }
 
+fn time_to_miss(victim: Option<usize>) -> Duration {
+    let subject = Subject::of::<Phold>(&format!(
+        "seed = 1\noutput.tables = ['events']\nphold = {{ lps = {MACHINES}, start_events = 1, remote_ppm = 100_000, \
+         reach = 2, lookahead = 1000, mean_delay = 2000, end = 30_000 }}"
+    ));
+    let delay = Duration::from_millis(1000);
+    let faults = vec![PlannedFault { after: None, delay, fault: Fault::PowerCut, may_follow_finish: false }];
+    let mut plan = Plan { subject, faults, ..quiet_plan(1) };
+    (plan.settings.checkpoint_interval, plan.settings.step, plan.settings.workers) = (None, None, None);
+    (plan.cluster.machines, plan.cluster.cores) = (MACHINES, 1);
+    plan.cluster.work_time = Duration::from_millis(100);
+    let mut stopwatch = Stopwatch { victim, ..Stopwatch::default() };
+    finish(plan, &mut stopwatch);
+    stopwatch.delay.expect("the run goes on without it")
+}
+
 #[test]
 fn a_loss_is_noticed_sooner_than_spaced_heartbeats_could_show_it() {
     // The first is a parent in the tree.
     for victim in [MACHINES / 17, MACHINES - 2] {
-        let subject = Subject::of::<Phold>(&format!(
-            "seed = 1\noutput.tables = ['events']\nphold = {{ lps = {MACHINES}, start_events = 1, remote_ppm = 100_000, \
-             reach = 2, lookahead = 1000, mean_delay = 2000, end = 30_000 }}"
-        ));
-        let delay = Duration::from_millis(1000);
-        let faults =
-            vec![PlannedFault { after: None, delay, fault: Fault::PowerCut, may_follow_finish: false }];
-        let mut plan = Plan { subject, faults, ..quiet_plan(1) };
-        (plan.settings.checkpoint_interval, plan.settings.step, plan.settings.workers) = (None, None, None);
-        (plan.cluster.machines, plan.cluster.cores) = (MACHINES, 1);
-        plan.cluster.work_time = Duration::from_millis(100);
-        let mut stopwatch = Stopwatch { victim, ..Stopwatch::default() };
-        finish(plan, &mut stopwatch);
-        let delay = stopwatch.delay.expect("the run goes on without it");
+        let delay = time_to_miss(Some(victim));
         assert!(delay < Duration::from_millis(800), "{delay:?} to miss machine {victim}");
     }
+}
+
+/// A known issue: the wait grows with the cluster, since a coordinator that enrols so many machines is silent for a while.
+#[test]
+#[should_panic(expected = "to replace the coordinator")]
+fn a_lost_coordinator_of_three_hundred_machines_should_be_replaced_as_soon_as_any_other() {
+    let delay = time_to_miss(None);
+    assert!(delay < Duration::from_millis(800), "{delay:?} to replace the coordinator");
 }

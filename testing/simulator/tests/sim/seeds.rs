@@ -87,7 +87,9 @@ fn wrong_clocks_break_no_promise() {
 #[test]
 fn runs_that_enrol_few_machines_keep_the_promises() {
     let campaign = pass(FIRST_SEED_OF_SMALL_RUNS..FIRST_SEED_OF_SMALL_RUNS + 60);
-    for mark in [Mark::Loading, Mark::RunsApart, Mark::RecordRestored, Mark::CoordinatorDeposed] {
+    for mark in
+        [Mark::FewInvited, Mark::Loading, Mark::RunsApart, Mark::RecordRestored, Mark::CoordinatorDeposed]
+    {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
     }
 }

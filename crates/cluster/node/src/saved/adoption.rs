@@ -58,7 +58,8 @@ impl Order {
                 Vec::from_iter(it.manifests.iter().filter(|it| it.history.run == run).cloned())
             };
             let disks = Vec::from_iter(accounts.iter().map(of_run));
-            tidewarp_coordinator::entry_on(&disks).into_iter().for_each(|it| _ = catalog.merge(&it.into()));
+            let found = tidewarp_coordinator::entry_on(&disks, catalog.entry(run));
+            found.into_iter().for_each(|it| _ = catalog.merge(&it.into()));
             let item = match new.contains(&run) {
                 true => catalog.entry(run).cloned().map(Item::from),
                 false => Some(Item::CalledOff(run, catalog.decisions(run).into())),

@@ -99,6 +99,7 @@ pub(crate) async fn receive_watched<T: Cargo + DeserializeOwned + Send + 'static
 mod tests {
     use futures_util::FutureExt;
     use tidewarp_checkpoint::Stowed;
+    use tidewarp_messages::repair::{Gift, Repair};
     use tidewarp_messages::{Message, ToAgent};
 
     use super::*;
@@ -123,6 +124,19 @@ mod tests {
             turns += 1;
         }
         assert!(turns >= 19, "the thread's other tasks had {turns} turns");
+    }
+
+    /// Its errand would otherwise be given up for silence on a slow link.
+    #[tokio::test]
+    async fn a_piece_for_a_repair_shows_headway_as_it_comes() {
+        let (piece, mut wire, mut notes) = (tidewarp_fixtures::manifest(1, 0).scenario.id, Vec::new(), 0);
+        let gift = Gift::Piece(piece, vec![0; 3 * PORTION_BYTES].into());
+        send(&mut wire, Message::Repair(Repair::Give { run: piece.history.run, number: 1, gift }))
+            .await
+            .unwrap();
+        let spool = RealSpool::new(&std::env::temp_dir(), 1 << 30).unwrap();
+        receive_watched::<Message>(&mut &wire[..], &spool, |_| notes += 1).await.unwrap();
+        assert!(notes >= 3, "it was noted {notes} times");
     }
 
     #[tokio::test]

@@ -94,6 +94,23 @@ fn a_copy_of_a_runs_tables_is_freed_with_its_index_and_nothing_else() {
 }
 
 #[test]
+fn files_that_are_written_together_are_listed_and_freed_each_by_its_own_name() {
+    let rig = Rig::new();
+    let writer = rig.begin().unwrap();
+    writer.make_folder("runs").unwrap();
+    rig.put("runs/a-1/rows", MINE);
+    let names = ["runs/a/rows", "runs/a/b/rows", "runs/a-1/rows", "runs/a.b/rows", "runs/ab/rows"];
+    writer.write_all(&names.map(|name| (name.into(), name))).unwrap();
+    ["runs/a", "runs/never-written"].iter().for_each(|name| writer.remove_tables(name).unwrap());
+    drop(writer);
+    rig.assert_kept("set-aside/runs/a-1/rows");
+    let index = fs::read_to_string(rig.path(Folder::INDEX)).unwrap();
+    assert_eq!(names.map(|name| index.contains(name)), [false, false, true, true, true]);
+    let is_whole = |name| fs::read_to_string(rig.path(name)).is_ok_and(|text| text == name);
+    assert_eq!(names.map(is_whole), [false, false, true, true, true]);
+}
+
+#[test]
 fn a_link_that_is_put_in_while_it_works_leads_no_change_out_of_the_folder() {
     let (rig, outside) = (Rig::new(), Rig::new());
     let writer = rig.begin().unwrap();

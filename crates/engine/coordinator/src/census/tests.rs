@@ -94,12 +94,42 @@ fn a_run_that_only_manifests_tell_of_is_entered_and_waits_if_an_earlier_release_
 fn an_adopted_run_is_entered_as_all_its_disks_show_it_and_one_disk_does_not_take_that_back() {
     let last = Manifest { submitted_at: 0, ..manifest(2, FINAL) };
     let mut coordinator = census(&[]);
-    coordinator.take_found(&super::entry_on(&[vec![last.summary()], vec![last.summary()]]).unwrap().into());
+    coordinator
+        .take_found(&super::entry_on(&[vec![last.summary()], vec![last.summary()]], None).unwrap().into());
     for host in &HOSTS[..2] {
         coordinator.hear_disk(host, &[], holdings(std::slice::from_ref(&last)));
         coordinator.take_census(LATER);
         assert_eq!((&coordinator.own().outcome, coordinator.own().published_gvt()), (&Finished, Some(FINAL)));
     }
+}
+
+#[test]
+fn an_adopted_entry_names_the_furthest_manifest_before_any_machine_has_told_of_that() {
+    let begun = entry(&manifest(2, 0), Current);
+    for (gvt, disks, outcome) in [(50, 2, Running), (FINAL, 1, Running), (FINAL, 2, Finished)] {
+        let last = manifest(3, gvt);
+        let mut catalog = Catalog::from_iter([Item::from(begun.clone())]);
+        catalog.merge(&entry_on(&vec![vec![last.summary()]; disks], Some(&begun)).unwrap().into());
+        let adopted = catalog.entry(HISTORY.run).unwrap();
+        assert_eq!((adopted.manifest, &adopted.outcome), (last.id, &outcome));
+    }
+}
+
+#[test]
+fn a_run_that_only_manifests_tell_of_gets_its_priority_from_a_repeat_of_its_submission() {
+    let mut first = manifest(2, 0);
+    first.settings.priority = tidewarp_checkpoint::Priority::Urgent;
+    let mut coordinator = census(&vec![only(first.clone()); 3]);
+    let repeat = Command::Submit {
+        history: HISTORY,
+        scenario: Default::default(),
+        settings: first.settings.clone(),
+        leaves_copies: false,
+        first_tried_under: None,
+        after: None,
+    };
+    coordinator.command(LATER, 1, repeat, &mut Recorder::new("a".into()));
+    assert_eq!(coordinator.queue.priority_of(coordinator.own()), first.settings.priority);
 }
 
 #[test]
@@ -187,6 +217,21 @@ fn a_guest_that_any_disk_names_is_awaited_until_another_shows_that_it_left() {
         coordinator.take_found(&Item::Guest(guest.clone()));
         coordinator = coordinator.after(&[]);
         assert_eq!(coordinator.record.explain_absence(), absence);
+    }
+}
+
+#[test]
+fn a_machine_is_retired_only_if_it_is_down_and_that_is_confirmed_only_once_the_hosts_have_saved_it() {
+    let (mut coordinator, guest) = (census(&vec![both(manifest(2, 50)); 3]), Address::from("guest"));
+    coordinator.take_found(&Item::Guest(Catalog::default().guest(&guest).moved()));
+    let with_a_living_one = coordinator.retire(&[guest.clone(), "b".into()]);
+    assert!(matches!(with_a_living_one, Err(Refusal::BadInput(_))), "a living machine was retired");
+    assert!(coordinator.record.runs.guest(&guest).belongs());
+    for _ in 0..2 {
+        let answer = coordinator.retire(std::slice::from_ref(&guest));
+        assert!(!coordinator.record.runs.guest(&guest).belongs(), "a new record would await it again");
+        assert!(matches!(answer, Err(Refusal::NotYet(_))), "no disk has the retirement");
+        coordinator.take_recorded(&coordinator.record.clone(), &mut Recorder::new("a".into()));
     }
 }
 

@@ -79,12 +79,13 @@ fn six_hundred_machines_are_given_longer_than_a_hundred() {
     assert_eq!(patience, [400, 2400]);
 }
 
-/// A known issue: so many machines send fewer heartbeats, and a lost one's pieces wait longer for their new copies.
+/// A known issue: so many machines send fewer heartbeats, and a lost one's pieces wait longer for their new copies. A roll call
+/// finds only those that hold up a round.
 #[test]
 #[should_panic(expected = "a loss goes unseen")]
 fn a_loss_among_six_hundred_machines_should_be_seen_as_soon_as_among_three_hundred() {
     let mut rig = Rig::new();
     (5..600).for_each(|it| rig.0.hear(rig.1, &it.to_string().into(), &heartbeat()));
     rig.0.tick(rig.1);
-    assert!(rig.patience() <= MACHINE_SILENCE, "a loss goes unseen for {:?}", rig.patience());
+    assert!(rig.0.timeout() <= MACHINE_SILENCE, "a loss goes unseen for {:?}", rig.0.timeout());
 }

@@ -209,6 +209,10 @@ impl Queue {
         }
         let pool = self.open_to(demand.priority, whole);
         let is_confined = pool.machines() < whole.machines();
+        // A new coordinator may have heard no machine yet, and so has none to keep the run from.
+        if pool.machines() == 0 && self.above(demand.priority).next().is_some() {
+            return None;
+        }
         if is_confined && demand.runs_at_once.is_none() && pool.machines() < whole.least_allotment(demand) {
             return None;
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_catalog::Stamp;
+use tidewarp_catalog::{Detail, Stamp};
 use tidewarp_checkpoint::{Address, Priority, RunId};
 
 use super::{Pool, Queue, Wish, settings_of};
@@ -31,8 +31,9 @@ pub struct Precedence {
 
 impl Precedence {
     pub fn review(&mut self, now: Duration, record: &Record) {
-        self.priorities =
-            record.unfinished().map(|it| (it.run(), (it.changed, self.priority_of(it)))).collect();
+        // One that was entered from its manifests gains its settings with no new stamp.
+        let known = record.unfinished().filter(|it| !matches!(it.detail, Detail::Kept { .. }));
+        self.priorities = known.map(|it| (it.run(), (it.changed, self.priority_of(it)))).collect();
         self.lately_held.retain_mut(|(.., until)| now < *until.get_or_insert(now + HOLD_AFTER_THE_END));
     }
 

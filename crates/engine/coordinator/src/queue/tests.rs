@@ -288,3 +288,10 @@ fn runs_of_one_worker_are_ended_for_an_urgent_runs_memory_only_as_far_as_that_is
     rig.place(4, 0..2);
     assert_eq!((rig.serve(), rig.giving_way()), (vec![], vec![(1, false), (2, false), (3, false)]));
 }
+
+#[test]
+fn a_coordinator_that_has_heard_no_machine_starts_nothing_beside_an_urgent_run() {
+    let mut rig = Rig::new(0, &[TOWN, TOWN, at_once(2)]);
+    rig.ask(0, Settings { priority: Priority::Urgent, ..Settings::default() });
+    assert_eq!(rig.serve().len(), 1);
+}

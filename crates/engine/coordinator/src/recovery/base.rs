@@ -44,6 +44,13 @@ impl Base {
     pub fn has_work(&self) -> bool {
         self.outcome == Outcome::Running
     }
+
+    /// Clients get no answer until that proof, so it must not wait for machines that only the run's copies need.
+    pub fn proves_end_of(&self, entry: Option<&Entry>) -> bool {
+        let is_awaited =
+            |(entry, last): (&Entry, &Manifest)| entry.manifest == last.id && entry.awaits_proof_of(last);
+        self.outcome == Outcome::Finished && entry.zip(self.manifest.as_deref()).is_some_and(is_awaited)
+    }
 }
 
 #[derive(Debug, PartialEq)]

@@ -28,6 +28,8 @@ pub struct Findings {
     /// The keepers that hold each piece, or failing that one other machine.
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     pub manifests: Vec<Arc<Manifest>>,
+    /// The manifests as the disks have them. Only these may be copied, since an id must stand for one list of holders.
+    pub files: Vec<Arc<Manifest>>,
     /// It is fetched only if there is work to do, and the job does not have it yet.
     pub scenario: Option<HeldScenario>,
     /// When more of what is being fetched was last read or received.
@@ -64,6 +66,7 @@ impl Findings {
             machines,
             holders,
             manifests: Vec::new(),
+            files: Vec::new(),
             scenario: None,
             headway_at: Duration::ZERO,
         }
@@ -99,6 +102,7 @@ impl Findings {
 
     /// A checkpoint that is owed needs no file of its own. Where it has one, the holders there are older.
     pub fn add_manifest(&mut self, manifest: Arc<Manifest>) {
+        self.files.push(manifest.clone());
         for owed in manifest.owed_checkpoints() {
             self.manifests.retain(|it| it.id != owed.id);
             self.manifests.push(owed.into());
@@ -106,6 +110,12 @@ impl Findings {
         if self.manifests.iter().all(|it| it.id != manifest.id) {
             self.manifests.push(manifest);
         }
+    }
+
+    /// The checkpoint's own, or else the newest that owes it.
+    pub fn file_with(&self, id: CheckpointId) -> Option<&Arc<Manifest>> {
+        let owing = self.files.iter().filter(|it| it.owed.checkpoints.iter().any(|owed| owed.id == id));
+        self.files.iter().find(|it| it.id == id).or_else(|| owing.max_by_key(|it| it.id))
     }
 
     /// The checkpoint whose rows clients are given, if it is in reach.

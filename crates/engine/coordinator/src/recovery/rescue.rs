@@ -2,7 +2,7 @@
 //!
 //! No new manifest is written, so the record is untouched. The next inventory finds the new copies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Outcome, PieceId};
@@ -110,7 +110,10 @@ pub fn copy_pieces(findings: &Findings, context: &mut JobContext) -> Option<(Cop
 /// Gives every member those that the record names. Copies of a last manifest prove a finish, so an unproved one gets none.
 fn copy_manifests(entry: &Entry, findings: &Findings, outbox: &mut Outbox) {
     let named = findings.manifests.iter().filter(|it| [entry.manifest, entry.saved].contains(&it.id));
-    for manifest in named.filter(|it| !it.is_final() || entry.published_gvt().is_some()) {
+    let named = named.filter(|it| !it.is_final() || entry.published_gvt().is_some());
+    let files =
+        named.filter_map(|it| findings.file_with(it.id).filter(|file| it.is_final() || !file.is_final()));
+    for manifest in BTreeMap::from_iter(files.map(|it| (it.id, it))).into_values() {
         for member in
             findings.keepers().filter(|it| it.inventory.manifests.iter().all(|it| it.id != manifest.id))
         {

@@ -49,7 +49,9 @@ impl Survey {
                 let goal = if entry.is_none_or(Entry::is_queued) { Goal::Hold } else { Goal::Repair };
                 let plan = findings.choose_base(goal, entry, None, context.roster).and_then(|base| {
                     context.events.push(JobEvent::FoundPieces);
+                    let is_proof = base.proves_end_of(entry);
                     plan_epoch(findings, base, None, None, context)
+                        .inspect_err(|_| context.events.extend(is_proof.then_some(JobEvent::ProvedEnd)))
                 });
                 let plan = match plan {
                     Ok(plan) => plan,

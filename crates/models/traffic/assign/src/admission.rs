@@ -137,6 +137,7 @@ impl<N: BaseNetwork> Model for Admission<N> {
     }
 
     fn constants(&self, lps: &LpSet) -> Tile {
+        tidewarp_model::declare_long_work();
         Plans::ask_ahead(&self.replanning, lps);
         let (desks, intersections) = (self.switching.desks, self.roads.intersections());
         let seat = |desk: u32| (desk << ModelSpec::usual_tile_bits(intersections)) % intersections;

@@ -119,6 +119,7 @@ impl<N: BaseNetwork> Model for Cordon<N> {
     }
 
     fn constants(&self, lps: &LpSet) -> [Plans; 2] {
+        tidewarp_model::declare_long_work();
         Plans::ask_ahead(&self.plans, lps);
         let returned = match &self.task {
             Task::PutBack(plans) => Plans::read(plans, lps.span()),

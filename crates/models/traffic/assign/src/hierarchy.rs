@@ -78,6 +78,7 @@ impl<N: BaseNetwork> Model for Contraction<N> {
     }
 
     fn constants(&self, _: &LpSet) {
+        tidewarp_model::declare_long_work();
         self.map.get_or_init(|| {
             let graph = Some(Graph::new(&self.roads)).filter(|graph| !graph.has_rules())?;
             let stages = self.counts.iter().map(|&count| Districts::of_equal_size(&self.roads, count));

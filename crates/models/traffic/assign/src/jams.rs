@@ -75,6 +75,7 @@ impl<N: BaseNetwork> Model for Jams<N> {
     }
 
     fn constants(&self, lps: &LpSet) -> Plans {
+        tidewarp_model::declare_long_work();
         Plans::ask_ahead(&self.plans, lps);
         self.drawn();
         Plans::read(&self.plans, lps.span())

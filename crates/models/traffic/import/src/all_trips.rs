@@ -11,6 +11,7 @@ use crate::formats::{self, Dataset, Factors};
 use crate::network::{FILE_KEY, open};
 use crate::notes::Notes;
 use crate::options::Options;
+use crate::other_demand::SavedTables;
 use crate::problem::Place;
 use crate::progress::Progress;
 use crate::provenance::Provenance;
@@ -32,13 +33,13 @@ impl AllTrips {
     /// The compiled network with the whole table. It lies beside a sample's scenario, and in its study, but travels with no run.
     pub const FILE: &str = "all-trips.bin";
 
-    /// That file, for an import that thins a table to this sample, and how its trips were routed.
+    /// That file, for an import that thins a table to this sample, how its trips were routed, and its saved tables.
     /// `None` if the whole cannot be imported.
     pub(crate) fn compile(
         options: &Options,
         sample: &Bytes,
         progress: &Progress,
-    ) -> Option<(Vec<u8>, Routing)> {
+    ) -> Option<(Bytes, Routing, Option<Vec<u8>>)> {
         let sample = Compiled::open(sample.clone()).ok()?;
         let trips = sample.trips() as usize;
         options.sample.filter(|&share| share < 1.0 && trips as f64 / share <= MOST_KEPT_TRIPS)?;
@@ -52,9 +53,9 @@ impl AllTrips {
         // The sample's study will give better routes than more rounds would.
         assign(&roads, &mut demand, 1, factors.flow, progress, &mut notes);
         roads.restore_unwanted();
-        compile(&roads, &demand)
-            .ok()
-            .map(|whole| (sample.named_in(whole), Routing::of(&demand, " of the whole table")))
+        let whole = Bytes::from(sample.named_in(compile(&roads, &demand).ok()?));
+        let saved = SavedTables::pack(&whole, &demand, &notes.reading, &options);
+        Some((whole, Routing::of(&demand, " of the whole table"), saved))
     }
 
     /// The contents of that file, if the scenario names one.

@@ -20,6 +20,7 @@ use crate::listed_trips::ListedTrip;
 use crate::network::FILE_KEY;
 use crate::notes::{Notes, Readings};
 use crate::options::Options;
+use crate::other_demand::SavedTables;
 use crate::problem::{Place, Result};
 use crate::progress::Progress;
 use crate::provenance::Provenance;
@@ -55,10 +56,17 @@ pub fn import(options: &Options) -> Result<Summary> {
 fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let scenario = options.out.join(SCENARIO_FILE);
     // The user's own tables may well have these names, and a scenario may have been edited by hand.
-    let outputs =
-        [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE, READING_FILE, AllTrips::FILE, ListedTrip::FILE]
-            .into_iter()
-            .chain(Labels::TABLES);
+    let outputs = [
+        SCENARIO_FILE,
+        COMPILED_FILE,
+        SKIPPED_FILE,
+        READING_FILE,
+        AllTrips::FILE,
+        SavedTables::FILE,
+        ListedTrip::FILE,
+    ]
+    .into_iter()
+    .chain(Labels::TABLES);
     if let Some(taken) =
         outputs.map(|name| options.out.join(name)).find(|path| path.symlink_metadata().is_ok())
     {
@@ -79,15 +87,20 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let compiled = Bytes::from(compile(&roads, &demand).map_err(too_large)?);
     let all_trips = demand.legs.is_empty().then(|| AllTrips::compile(options, &compiled, progress)).flatten();
     // A sample may have missed the trips that have no route, or have too many of them.
-    let (all_trips, routing) = all_trips.unzip();
-    routing.unwrap_or_else(|| Routing::of(&demand, "")).check(&roads, &input, &mut notes)?;
+    let (all_trips, routing, saved) = match all_trips {
+        Some((whole, routing, saved)) => (Some(whole), routing, saved),
+        None => {
+            (None, Routing::of(&demand, ""), SavedTables::pack(&compiled, &demand, &notes.reading, options))
+        }
+    };
+    routing.check(&roads, &input, &mut notes)?;
 
     let mut skipped = BTreeMap::new();
     demand.skipped.iter().for_each(|row| *skipped.entry(row.reason).or_default() += row.trips);
     let (intersections, links, trips) = (roads.nodes.len(), roads.links.len(), demand.trips.len());
     let start =
         demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
-    let Readings { lines: reading, statement, copies, listed } = std::mem::take(&mut notes.reading);
+    let Readings { lines: reading, statement, copies, listed, .. } = std::mem::take(&mut notes.reading);
     let (mut notes, caveats) = notes.finish();
     let (sample, made_up) = (factors.flow.min(1.0), options.gravity.is_some());
     let listed = listed.into_table();
@@ -117,7 +130,8 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));
     let text =
         summary.to_string().lines().map(comment).collect::<String>() + &settings(end, all_trips.is_some());
-    write_folder(&options.out, compiled, all_trips, &demand, listed, &statement, &text)
+    let others = [(AllTrips::FILE, all_trips), (SavedTables::FILE, saved.map(Bytes::from))];
+    write_folder(&options.out, compiled, others, &demand, listed, &statement, &text)
         .map_err(|error| Place::whole(&options.out).error(error, "give an --out that can be written"))?;
     Ok(summary)
 }
@@ -125,7 +139,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
 fn write_folder(
     folder: &Path,
     compiled: Bytes,
-    all_trips: Option<Vec<u8>>,
+    others: [(&str, Option<Bytes>); 2],
     demand: &Demand,
     listed: Option<Vec<u8>>,
     reading: &str,
@@ -133,13 +147,15 @@ fn write_folder(
 ) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     // A name may have been taken while the import was at work.
-    let write = |name, bytes: &[u8]| {
+    let write = |name: &str, bytes: &[u8]| {
         let mut file = fs::File::create_new(folder.join(name))?;
         io::Write::write_all(&mut file, bytes)?;
         file.sync_all().and_then(|()| fs::File::open(folder)?.sync_all())
     };
     write(COMPILED_FILE, &compiled)?;
-    all_trips.map(|bytes| write(AllTrips::FILE, &bytes)).transpose()?;
+    for (name, bytes) in others {
+        bytes.map(|bytes| write(name, &bytes)).transpose()?;
+    }
     let file = Compiled::open(compiled).map_err(io::Error::other)?;
     let labels = Labels::read(file).map_err(io::Error::other)?;
     let skipped = demand.skipped.iter().map(|it| {

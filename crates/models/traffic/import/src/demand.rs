@@ -14,7 +14,7 @@ use crate::units::{HOUR, LATEST};
 use crate::zoning::Zoning;
 
 /// The time within which a trip leaves. The scenario's seed draws the moment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Period {
     pub start: u32,
     /// Zero for a departure that a plan fixes.
@@ -144,6 +144,8 @@ pub struct Demand {
     pub unrouted: Vec<Trip>,
     /// The zones of an origin-destination table.
     pub zoning: Zoning,
+    /// That table's [`Cells`](crate::od_table::Cells), packed. Their ends are positions in the zoning.
+    pub cells: Vec<u8>,
 }
 
 impl Demand {

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
+use tidewarp_traffic::rules::Class;
+
 use crate::caveats::{Caveats, Guess, Unit};
 use crate::checks::Check;
+use crate::formats::demand_tables::DemandFile;
 use crate::formats::table::{DecimalMark, Remainders};
 use crate::listed_trips::ListedTrips;
 use crate::problem::{InputError, Located, Place, Result};
@@ -33,12 +36,24 @@ pub struct Notes {
     pub reading: Readings,
 }
 
+/// What tables name and give no trips, which is not the same as to leave it out.
+#[derive(Debug, Default)]
+pub struct Zeros {
+    pub classes: Vec<Class>,
+    pub has_periods: bool,
+}
+
 /// How the tables of demand were read.
 #[derive(Debug, Default)]
 pub struct Readings {
     pub lines: Vec<String>,
     /// The same as a list of tables would state it.
     pub statement: String,
+    /// The tables, with all that was stated or defined for them.
+    pub files: Vec<DemandFile>,
+    /// Whether any trips leave in the morning only because nothing says when.
+    pub assumes_morning: bool,
+    pub zeros: Zeros,
     /// The most trips that any table made of each sampled one.
     pub copies: f64,
     pub listed: ListedTrips,

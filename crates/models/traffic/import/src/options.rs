@@ -173,6 +173,9 @@ pub struct Options {
     /// Whether they were given for another table, so that some may have no effect on this one.
     #[arg(skip)]
     pub are_inherited: bool,
+    /// When the trips of such a table leave, if nothing else says.
+    #[arg(skip)]
+    pub inherited_period: Option<Period>,
 }
 
 impl Options {

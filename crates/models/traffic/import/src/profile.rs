@@ -1,5 +1,6 @@
 //! When, within its period, a table's trips leave.
 
+use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 
 use crate::demand::Period;
@@ -8,7 +9,7 @@ use crate::demand::Period;
 const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Equal parts of a period, each with the share of all trips that has left by its end, in 64 bits.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Profile(Vec<(Period, u64)>);
 
 impl Profile {

@@ -139,7 +139,13 @@ impl<'a> ChainRunner<'a> {
     }
 
     /// Leaves the folder free for another try, if the error shows that the input was bad.
-    pub fn fail_at_start(self, error: anyhow::Error) -> Result<()> {
+    pub fn fail_at_start(self, mut error: anyhow::Error) -> Result<()> {
+        if format!("{error:#}").contains("no room: the request has") {
+            error = Exit::BadInput.because(format!(
+                "{error:#}. If the cluster does not have the study's last runs, their tables travel with each run. \
+                 Make the study again on this cluster, and go on from that"
+            ));
+        }
         if error.is::<CutOff>() || self.chain.was_refused(&error) {
             return self.chain.abandon().and(Err(Exit::BadInput.mark()(error)));
         }

@@ -11,7 +11,7 @@ use crate::lender::Lender;
 use crate::names::roads_of;
 use crate::project::Project;
 use crate::runner::{ChainRunner, check_own};
-use crate::study_words::{closing_report, warnings};
+use crate::study_words::{closing_report, earlier_verdict_note, warnings};
 use crate::time_left::{ENDING, Pace, iterations_left};
 use crate::{outputs, page};
 
@@ -164,8 +164,14 @@ impl Study {
             }
             return Err(error);
         }
-        let record = self.save(&mut runner, &history, State::Finished, None)?;
+        let judged = self.save(&mut runner, &history, State::Finished, None)?;
         let folder = Folder::clone(runner.chain.folder());
+        // A finished study keeps its record, which an earlier release may have judged by other rules.
+        let kept = runner.chain.had_finished().then(|| StudyRecord::of_finished(&folder).ok()).flatten();
+        if kept.as_ref().is_some_and(|kept| kept.converged && !judged.converged) {
+            note(format_args!("{}", earlier_verdict_note(&history)));
+        }
+        let record = kept.unwrap_or(judged);
         runner.chain.finish(
             |models| page::write_study(&folder, models),
             &closing_report(&record, &folder),

@@ -72,6 +72,16 @@ fn unconverged_warning(last: &Iteration, history: &[Iteration], goal: f64) -> St
     format!("The study did not converge: after {} iterations {why}. {advice}", history.len())
 }
 
+pub fn earlier_verdict_note(history: &[Iteration]) -> String {
+    let margin = Trend::of(history).margin_share();
+    let doubt = margin.map(|share| format!(" Its vehicle-hours may still move by {}.", percent(share)));
+    format!(
+        "An earlier release found this study converged, and that stands, though this one would ask for more iterations.{} \
+         `tidewarp resume --gap 0 --iterations N` goes on from here.",
+        doubt.unwrap_or_default()
+    )
+}
+
 fn late_warning(loading: &Iteration, expansion: f64) -> Option<String> {
     loading.has_many_late().then(|| {
         format!(
@@ -93,7 +103,7 @@ pub fn in_range([low, high]: [f64; 2]) -> String {
 
 pub fn closing_report(record: &StudyRecord, folder: &Folder) -> String {
     let StudyRecord { iterations, wall_s, trips, unfinished, vehicle_hours, digest, .. } = record;
-    let outcome = match (record.ending, record.knife_edge) {
+    let outcome = match (record.ending.or(record.converged.then_some(Ending::Converged)), record.knife_edge) {
         (Some(Ending::Converged), None) => "Converged",
         (Some(Ending::Converged), Some(_)) => "Converged on a knife's edge",
         (Some(Ending::Level), None) => "Levelled off",

@@ -11,7 +11,7 @@ use crate::study::{StudyRecord, expanded};
 
 /// What a project has at first, unless the user fixes their number. Ten iterations can show half of a closure's cost.
 const FIRST_SEEDS: usize = 5;
-const FIRST_ITERATIONS: usize = 20;
+pub(crate) const FIRST_ITERATIONS: usize = 20;
 const FIRST_REACH_MINUTES: u32 = 16;
 /// A network whose trips drive no more links than this can afford to be judged whole.
 const MOST_LINKS_JUDGED_WHOLE: u64 = 20_000_000;

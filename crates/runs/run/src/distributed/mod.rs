@@ -6,6 +6,7 @@ mod follower;
 pub mod live_page;
 mod local;
 mod monitor;
+mod reminder;
 mod summary;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ pub use follower::Start;
 pub(crate) use follower::{Order, Tables};
 pub use local::checkpoints::LocalCheckpoints;
 pub use local::{LocalCluster, files as local_files};
+pub use reminder::remind;
 pub use summary::{missing_files, summarise};
 
 /// Runs a future, and leaves behind whatever it had started.

@@ -221,6 +221,7 @@ impl<N: BaseNetwork> Model for Replanning<N> {
     }
 
     fn constants(&self, lps: &LpSet) -> Tile {
+        tidewarp_model::declare_long_work();
         if self.router.get().is_none() {
             let [_, blocked, turns, _] = choice_tables();
             Loaded::ask_ahead(&self.loading);

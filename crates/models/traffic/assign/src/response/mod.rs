@@ -165,6 +165,7 @@ impl<N: BaseNetwork> Model for Response<N> {
     }
 
     fn constants(&self, lps: &LpSet) -> Self::TileConstants {
+        tidewarp_model::declare_long_work();
         self.router();
         let (mut earlier, before) = (<[Vec<u64>; 3]>::default(), self.before.as_ref());
         let next = self.task.writes_plans().then_some(&self.next);

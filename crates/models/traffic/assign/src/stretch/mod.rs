@@ -102,6 +102,7 @@ impl<N: BaseNetwork> Model for Stretch<N> {
     }
 
     fn constants(&self, _: &LpSet) {
+        tidewarp_model::declare_long_work();
         self.done();
     }
 

@@ -1,5 +1,6 @@
 //! Route choice on the sequential engine, with every table in memory.
 
+mod easing;
 mod jams;
 mod loadings;
 mod rig;

@@ -25,7 +25,7 @@ const DAMAGED: &str = "the file is damaged";
 #[derive(Clone)]
 pub struct Compiled {
     version: u8,
-    pub(super) checksum: u64,
+    pub(crate) checksum: u64,
     sections: [Bytes; Section::Sample as usize + 1],
 }
 

@@ -1,5 +1,6 @@
 //! What the names of modes, classes and uses mean: by the files' own definitions, and otherwise by the dictionary.
 
+use serde::{Deserialize, Serialize};
 use tidewarp_traffic::rules::{Class, VehicleKind};
 
 use crate::reading::{Meaning, Name, lists, names};
@@ -33,7 +34,7 @@ fn are_synonyms(one: &str, other: &str) -> bool {
 }
 
 /// A mode, a type of agent or a use, as one file defines it.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Definition {
     /// The first is what its class is called.
     pub names: Vec<String>,
@@ -59,7 +60,7 @@ impl Definition {
 }
 
 /// Where definitions differ, the first counts.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Modes(pub Vec<Definition>);
 
 impl Modes {

@@ -2,10 +2,11 @@
 
 mod rounding;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 use tidewarp_model::hash::mix;
 use tidewarp_traffic::rules::{Class, ClassId, Classes};
@@ -64,12 +65,30 @@ impl Cell {
     }
 }
 
-/// What makes a cell's whole trips depend on the cells before it.
-#[derive(Clone, Copy)]
-pub struct Rounding {
-    pub has_fractions: bool,
-    /// Whether all trips are dealt out to the parts of the same profile.
-    pub has_one_profile: bool,
+/// The trips that are driven from one zone to another, before they are rounded.
+#[derive(Serialize, Deserialize)]
+pub struct Cells {
+    profiles: Vec<Profile>,
+    /// Each with its profile, its ends, and its parts of a trip.
+    all: Vec<(ClassId, u32, [u32; 2], u64)>,
+}
+
+impl Cells {
+    /// `None` if `zone` has no number for one of their ends.
+    pub fn volumes(&self, zone: impl Fn(u32) -> Option<u32>) -> Option<Vec<Volume>> {
+        let mut volumes = Vec::new();
+        for &(class, profile, [from, to], parts) in &self.all {
+            let (zones, trips) = ([zone(from)?, zone(to)?], parts as f64 / PARTS as f64);
+            let shares = self.profiles.get(profile as usize)?.shares();
+            volumes.extend(shares.map(|(period, share)| Volume {
+                class,
+                zones,
+                period,
+                trips: share * trips,
+            }));
+        }
+        Some(volumes)
+    }
 }
 
 /// A cell's trips in one part of its profile.
@@ -165,31 +184,10 @@ impl OdTable {
         self.cells.iter().any(|cell| cell.group.class.is_some())
     }
 
-    pub fn rounding(&self) -> Rounding {
-        let driven = || self.cells.iter().filter(|cell| cell.group.class.is_some());
-        let profiles = BTreeSet::from_iter(driven().map(|cell| cell.group.profile));
-        let profiles =
-            BTreeSet::from_iter(profiles.into_iter().map(|number| &self.profiles[number as usize]));
-        Rounding {
-            has_fractions: driven().any(|cell| !cell.parts.is_multiple_of(PARTS)),
-            has_one_profile: profiles.len() == 1,
-        }
-    }
-
-    /// Those that are driven from one known zone to another, by their positions. The nodes that it names are added to the zones.
-    pub fn volumes(&self, zones: &mut Vec<Zone>, roads: &Roads) -> Vec<Volume> {
-        let positions = self.locate(zones, roads);
-        let of_cell = |&Cell { group, ends, parts }: &Cell| {
-            let (class, zones) = (group.class?, [positions[ends[0] as usize]?, positions[ends[1] as usize]?]);
-            let volume = move |(period, share)| Volume {
-                class,
-                zones,
-                period,
-                trips: share * parts as f64 / PARTS as f64,
-            };
-            (zones[0] != zones[1]).then(|| self.profiles[group.profile as usize].shares().map(volume))
-        };
-        self.cells.iter().filter_map(of_cell).flatten().collect()
+    /// Whether the table being added has trips whose rows and columns give no times.
+    pub fn has_untimed_cells(&self) -> bool {
+        let is_untimed = |Group { class, profile }| class.is_some() && profile == self.group.profile;
+        self.cells[self.first_cell..].iter().any(|cell| is_untimed(cell.group))
     }
 
     /// The times in which vehicles leave.
@@ -268,15 +266,15 @@ impl OdTable {
         self.tables_total
     }
 
-    /// The zones must be in an order that does not depend on the tables'. `unknown` makes the error for a
-    /// name that has trips but is not among them.
-    pub fn into_trips(
-        mut self,
-        mut zones: Vec<Zone>,
+    /// Merges the cells that are alike, under their positions among the zones, and gives the positions that the tables name too.
+    /// The nodes that they name are added to the zones. `unknown` makes the error for a name that has trips but is not among them.
+    pub fn place(
+        &mut self,
+        zones: &mut Vec<Zone>,
         roads: &Roads,
         unknown: impl Fn(Place, &str) -> InputError,
-    ) -> Result<Demand> {
-        let positions = self.locate(&mut zones, roads);
+    ) -> Result<(Cells, HashSet<u32>)> {
+        let positions = self.locate(zones, roads);
         let strays =
             self.zones.iter().chain(&self.nodes).filter(|&(_, &number)| positions[number as usize].is_none());
         let strays =
@@ -305,19 +303,35 @@ impl OdTable {
         }
         self.cells.par_sort_unstable();
         self.cells.dedup_by(|later, cell| later.is_like(cell).then(|| cell.parts += later.parts).is_some());
+        let between = self.cells.iter().filter(|cell| cell.ends[0] != cell.ends[1]);
+        let driven =
+            between.filter_map(|cell| Some((cell.group.class?, cell.group.profile, cell.ends, cell.parts)));
+        Ok((Cells { profiles, all: driven.collect() }, positions.into_iter().flatten().collect()))
+    }
+
+    /// The zones must be in an order that does not depend on the tables'. The arguments are those of [`Self::place`].
+    pub fn into_trips(
+        mut self,
+        mut zones: Vec<Zone>,
+        roads: &Roads,
+        unknown: impl Fn(Place, &str) -> InputError,
+    ) -> Result<Demand> {
+        let (mut cells, named) = self.place(&mut zones, roads, unknown)?;
         for cells in self.cells.chunk_by_mut(|a, b| a.group.class == b.group.class) {
             if cells[0].group != cells[cells.len() - 1].group {
                 rounding::round_across_periods(cells);
             }
         }
-        let mut demand = whole_trips(&self.cells, &zones, &profiles, roads);
+        let mut demand = whole_trips(&self.cells, &zones, &cells.profiles, roads);
         let ids = Vec::from_iter(zones.iter().map(|zone| zone.id.clone()));
-        demand.zoning = Zoning::of(zones, &positions.into_iter().flatten().collect(), self.order, roads);
+        demand.zoning = Zoning::of(zones, &named, self.order, roads);
         let places = HashMap::<_, _>::from_iter(demand.zoning.zones.iter().map(|zone| &zone.id).zip(0..));
         let places = Vec::from_iter(ids.iter().map(|id| places.get(id).copied()));
-        for zone in demand.trips.iter_mut().flat_map(|trip| &mut trip.zones).flatten() {
+        let of_trips = demand.trips.iter_mut().flat_map(|trip| &mut trip.zones);
+        for zone in of_trips.chain(cells.all.iter_mut().map(|(_, _, ends, _)| ends)).flatten() {
             *zone = places[*zone as usize].expect("every zone that a table names is kept");
         }
+        demand.cells = postcard::to_stdvec(&cells).expect("writing to memory cannot fail");
         Ok(demand)
     }
 
@@ -330,9 +344,11 @@ impl OdTable {
             Vec::from_iter(self.nodes.iter().filter_map(|(id, &number)| Some((id, number, roads.node(id)?))));
         nodes.sort_by_key(|&(id, ..)| id_order(id));
         for (id, number, node) in nodes {
-            let own = known.get(id).copied().filter(|&position| zones[position as usize].nodes == [node]);
+            let names = [id.clone(), format!("node {id}")];
+            let mut namesakes = names.iter().filter_map(|name| known.get(name).copied());
+            let own = namesakes.find(|&position| zones[position as usize].nodes == [node]);
             positions[number as usize] = own.or_else(|| {
-                let id = if known.contains_key(id) { format!("node {id}") } else { id.clone() };
+                let id = names[usize::from(known.contains_key(id))].clone();
                 zones.push(Zone { id, nodes: vec![node] });
                 Some(zones.len() as u32 - 1)
             });
@@ -387,7 +403,7 @@ fn whole_trips(cells: &[Cell], zones: &[Zone], profiles: &[Profile], roads: &Roa
 }
 
 /// Where a trip starts and ends. Nodes that no road joins are taken only if the zones have no others.
-fn pick_nodes(zones: [&[usize]; 2], trip: u64, reach: Option<&mut Reach>) -> [usize; 2] {
+pub fn pick_nodes(zones: [&[usize]; 2], trip: u64, reach: Option<&mut Reach>) -> [usize; 2] {
     let pick = |nodes: &[usize], draw: u64| nodes[(draw % nodes.len() as u64) as usize];
     let ends = [pick(zones[0], trip), pick(zones[1], mix(trip))];
     let Some(reach) = reach else { return ends };

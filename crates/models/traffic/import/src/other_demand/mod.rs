@@ -1,8 +1,8 @@
 //! Another table of demand for an imported network, as the trips that it adds to the import's and those that it lacks.
 //! `journal/responding-demand.md` has the reasons.
 
-mod matching;
 mod pivot;
+mod saved;
 mod table;
 
 use std::path::Path;
@@ -11,15 +11,17 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{LpId, Scenario, Time};
 use tidewarp_traffic::Settings;
-use tidewarp_traffic::rules::ClassId;
+use tidewarp_traffic::rules::{ClassId, Classes};
 
-use self::matching::{Known, Wanted, holds};
+use self::pivot::{Known, holds};
+pub use self::saved::SavedTables;
+use self::saved::Terms;
 use self::table::{Setting, Table};
 use crate::compiled::{Compiled, FIRST_ADDED_TRIP, FIRST_SKIPPED_TRIP, Unrouted};
 use crate::demand::Period;
 use crate::network::open;
 use crate::notes::file_name;
-use crate::od_table::Zone;
+use crate::od_table::{Volume, Zone};
 use crate::problem::{Place, Result};
 use crate::provenance::Provenance;
 use crate::roads::id_order;
@@ -82,100 +84,102 @@ pub struct OtherDemand {
     /// How each column and label was read.
     pub reading: Vec<String>,
     pub warnings: Vec<String>,
-    /// How many trips the import skipped for want of a route. They are among the added ones.
+    /// How many of the added trips the import skipped for want of a route.
     pub unrouted: u64,
-    /// Whether some of the changes may be those of rounding alone.
-    pub is_rounded_apart: bool,
 }
 
 impl OtherDemand {
-    /// Each path is a table, or a list of them, as for an import. With a `base`, the scenario's trips change by the difference
-    /// between the two. The scenario has all its trips.
-    pub fn read(path: &Path, base: Option<&Path>, scenario: &Scenario) -> Result<Self> {
+    /// The scenario's trips change by the difference between the table at `path` and a base. That is the one at `base`, or
+    /// else the imported one, from the contents of [`SavedTables::FILE`]. Each path is a table, or a list of them, as for
+    /// an import. The scenario has all its trips.
+    pub fn read(path: &Path, base: Option<&Path>, saved: Option<&[u8]>, scenario: &Scenario) -> Result<Self> {
         let damaged = |problem: &dyn ToString| {
             Place::whole(path).error(problem.to_string(), "import the network again")
         };
         let root = scenario.root().map_err(|error| damaged(&error))?;
         let file = open(&root).map_err(|error| damaged(&error))?;
-        let Provenance { demand_scale: scale, demand_options: options, .. } =
-            Provenance::read(&root).map_err(|error| damaged(&error))?;
+        let provenance = Provenance::read(&root).map_err(|error| damaged(&error))?;
         let Settings { start, end, .. } = Settings::read(&root).map_err(|error| damaged(&error))?;
         let (labels, zoning) = file.labels().map_err(|problem| damaged(&problem))?;
         let mut roads = file.roads().map_err(|problem| damaged(&problem))?;
         roads.name_nodes(labels.intersections.into_iter().map(|it| it.id));
         let (zones, ranks) = zones_of(&zoning);
-        let mut known = known_trips(&file, &zoning, &ranks).ok_or_else(|| {
-            let fix = "import the study's demand as a table of zones, or use --elasticity";
-            Place::whole(path)
-                .error("the study's trips have no zones that this table could be matched to", fix)
-        })?;
-        let unrouted = Vec::from_iter(file.unrouted(roads.rules.classes.len().max(1)));
+        let known =
+            known_trips(&file, &zoning, &ranks, roads.rules.classes.len().max(1)).ok_or_else(|| {
+                let fix = "import the study's demand as a table of zones, or use --elasticity";
+                Place::whole(path)
+                    .error("the study's trips have no zones that this table could be matched to", fix)
+            })?;
 
-        let mut setting =
-            Setting { roads, zones, span: hull(known.iter().map(|it| it.period)), scale, options };
-        let Table { place, trips: mut wanted, volumes, classes, rounding, mut reading, mut warnings } =
+        let (terms, imported) = saved.and_then(|bytes| SavedTables::unpack(bytes, &file)).unzip();
+        let terms = terms.unwrap_or_else(|| Terms::noted_in(provenance));
+        let mut setting = Setting { roads, zones, span: hull(known.iter().map(|it| it.period)), terms };
+        let mut base = base.map(|base| setting.read(base)).transpose()?;
+        let before = match &mut base {
+            Some(base) => Some(std::mem::take(&mut base.volumes)),
+            None => imported.and_then(|cells| cells.volumes(|zone| ranks.get(zone as usize).copied())),
+        };
+        let before = before.ok_or_else(|| {
+            let problem = format!(
+                "the study has no {} of its own to set this table against, as one has none that was calibrated, or imported by an earlier release",
+                SavedTables::FILE
+            );
+            Place::whole(path).error(problem, "give the table that has no project, in the same form, as --base-demand")
+        })?;
+        let Table { place, volumes, classes, has_empty_periods, mut reading, mut warnings } =
             setting.read(path)?;
-        check_times(&wanted, [setting.span, Period::new(start.min(LATEST)..end.min(LATEST))], &place)?;
-        let (all, times) = (known.len(), hull(volumes.iter().map(|it| it.period)));
+        let imported =
+            hull(before.iter().filter(|_| base.is_none()).map(|it| it.period).chain([setting.span]));
+        check_times(&volumes, [imported, Period::new(start.min(LATEST)..end.min(LATEST))], &place)?;
+
+        let times =
+            hull(volumes.iter().chain(before.iter().filter(|_| has_empty_periods)).map(|it| it.period));
         let is_covered = |class, period| classes.contains(&class) && holds(times, period);
-        known.retain(|it| is_covered(it.class, it.period));
-        if known.len() < all {
+        let mut before = pivot::in_periods_of(&volumes, before);
+        before.retain(|it| is_covered(it.class, it.period));
+        let (mut totals, mut others) = (vec![[0.0; 2]; Classes::MOST], 0);
+        before.iter().for_each(|it| totals[usize::from(it.class)][1] += it.trips);
+        for it in &known {
+            match is_covered(it.class, Period { start: it.depart, length: 0 }) {
+                true => totals[usize::from(it.class)][0] += 1.0,
+                false => others += 1,
+            }
+        }
+        if others > 0 {
             warnings.push(format!(
-                "{} has only trips of {} in {times}, so the study's {} other trips stay as they are.",
+                "{} has only trips of {} in {times}, so the study's {others} other trips stay as they are.",
                 file_name(path),
                 setting.names_of(&classes),
-                all - known.len()
             ));
         }
-        warnings.extend(check_total(wanted.len(), known.len(), &place, "project")?);
-
-        // An import that notes its options lists its readings too.
-        if base.is_none() && !scenario.text.lines().any(|line| line.starts_with("#   read: ")) {
-            let problem = "the study's scenario does not say how its own table was scaled and read, as an earlier release's does not";
-            return Err(place.error(problem, "give that table as --base-demand, or import it again"));
-        }
-        if let Some(base) = base.map(|base| setting.read(base)).transpose()? {
+        let [studied, listed] = [0, 1].map(|case| totals.iter().map(|it| it[case]).sum::<f64>());
+        let mut scales = vec![1.0; Classes::MOST];
+        if let Some(base) = &mut base {
             if let Some(&lacking) = classes.iter().find(|class| !base.classes.contains(class)) {
                 let problem = format!(
                     "it has no trips of {}, and {} has",
                     setting.names_of(&[lacking]),
                     file_name(path)
                 );
-                return Err(base.place.error(problem, "give both tables the same classes"));
+                return Err(base.place.clone().error(problem, "give both tables the same classes"));
             }
-            let mut before = base.volumes;
-            before.retain(|it| is_covered(it.class, it.period));
-            let covered = before.iter().map(|it| it.trips).sum::<f64>().round() as usize;
-            warnings.extend(base.warnings.into_iter().chain(check_total(
-                covered,
-                known.len(),
+            warnings.extend(base.warnings.drain(..).chain(check_total(
+                [listed, studied],
                 &base.place,
-                "base",
+                ["base", "study"],
             )?));
-            reading.extend(base.reading);
-            wanted = pivot::pivoted(&known, [before, volumes], &setting.zones);
-            let zones = zoning.trip_zones();
-            let of_unrouted = unrouted.iter().flat_map(
-                |&Unrouted { origin, class, period: [start, length], goals, trips }| {
-                    let (ends, period) = ([origin, goals[1]], Period { start, length });
-                    let zones =
-                        ends.map(|end| zones.only_one_at(end).map_or(u32::MAX, |zone| ranks[zone as usize]));
-                    std::iter::repeat_n(
-                        Wanted { class: class as ClassId, zones, period, ends },
-                        trips as usize,
-                    )
-                },
-            );
-            wanted.extend(of_unrouted.filter(|it| is_covered(it.class, it.period)));
+            warnings.dedup();
+            reading.append(&mut base.reading);
+            let scale =
+                |&[studied, listed]: &[f64; 2]| if studied * listed > 0.0 { studied / listed } else { 1.0 };
+            scales = totals.iter().map(scale).collect();
         }
-        wanted.retain(|it| it.ends[0] != it.ends[1]);
-        Ok(Self {
-            changes: matching::changes(known, wanted, rounding.has_one_profile && base.is_none()),
-            reading,
-            warnings,
-            unrouted: unrouted.iter().map(|it| u64::from(it.trips)).sum(),
-            is_rounded_apart: rounding.has_fractions && base.is_none(),
-        })
+        let (total, against) =
+            (volumes.iter().map(|it| it.trips).sum(), if base.is_some() { "base" } else { "study" });
+        warnings.extend(check_total([total, listed], &place, ["project", against])?);
+
+        let (changes, unrouted) = pivot::changes(known, [before, volumes], &scales, &setting);
+        Ok(Self { changes, reading, warnings, unrouted })
     }
 }
 
@@ -192,24 +196,24 @@ fn zones_of(zoning: &Zoning) -> (Vec<Zone>, Vec<u32>) {
     (zones.collect(), ranks)
 }
 
-/// `None` if any has no zones.
-fn known_trips(file: &Compiled, zoning: &Zoning, ranks: &[u32]) -> Option<Vec<Known>> {
+/// With those that have no route. `None` if any other has no zones.
+fn known_trips(file: &Compiled, zoning: &Zoning, ranks: &[u32], classes: usize) -> Option<Vec<Known>> {
     let (zones, mut known) = (zoning.trip_zones(), Vec::new());
     for origin in 0..file.intersections() {
         file.each_departure(origin, 0, |period, departure| {
-            let (trip, depart) = (departure.trip, departure.time as u32);
-            let [from, to] = zones.of(trip, [origin, departure.route[1]]);
+            let (trip, depart, ends) = (departure.trip, departure.time as u32, [origin, departure.route[1]]);
+            let ([from, to], class) = (zones.of(trip, ends), file.class_of(trip));
             let zones = from.zip(to).map(|(from, to)| [from, to].map(|zone| ranks[zone as usize]));
-            let (class, trip) = (file.class_of(trip), DroppedTrip { origin, trip });
-            known.push(zones.map(|zones| Known {
-                class,
-                zones,
-                period,
-                depart,
-                trip,
-                destination: departure.route[1],
-            }));
+            known.push(zones.map(|zones| Known { class, zones, period, depart, ends, trip: Some(trip) }));
         });
+    }
+    for Unrouted { origin, class, period: [start, length], goals, trips } in file.unrouted(classes) {
+        let (class, period, ends) = (class as ClassId, Period { start, length }, [origin, goals[1]]);
+        let zones = ends.map(|end| zones.only_one_at(end).map_or(u32::MAX, |zone| ranks[zone as usize]));
+        known.extend((0..trips).map(|place| {
+            let depart = period.moment(place, trips, mix(place.into())) as u32;
+            Some(Known { class, zones, period, depart, ends, trip: None })
+        }));
     }
     known.into_iter().collect()
 }
@@ -221,28 +225,27 @@ fn hull(periods: impl Iterator<Item = Period>) -> Period {
 }
 
 /// A trip that a table moves out of the study's hours would pass for one that is given up. The import's own may lie there too.
-fn check_times(wanted: &[Wanted], [imported, driven]: [Period; 2], place: &Place) -> Result<()> {
+fn check_times(volumes: &[Volume], [imported, driven]: [Period; 2], place: &Place) -> Result<()> {
     let all = hull([imported, driven].into_iter());
-    let outside =
-        Vec::from_iter(wanted.iter().map(|it| it.period).filter(|&it| hull([all, it].into_iter()) != all));
-    if outside.is_empty() {
+    let outside = || volumes.iter().filter(|it| hull([all, it.period].into_iter()) != all);
+    let trips = outside().map(|it| it.trips).sum::<f64>();
+    if trips < 1.0 {
         return Ok(());
     }
     let problem = format!(
-        "{} of its trips leave in {}, and the study drives only {driven}",
-        outside.len(),
-        hull(outside.iter().copied())
+        "{trips:.0} of its trips leave in {}, and the study drives only {driven}",
+        hull(outside().map(|it| it.period))
     );
     let fix = "leave out the periods that the study lacks; or if the project moves trips there, make the study again with `--set start=` or `--set end=`";
     Err(place.clone().error(problem, fix))
 }
 
 /// Gives any warning.
-fn check_total(wanted: usize, known: usize, place: &Place, case: &str) -> Result<Option<String>> {
-    let factor = wanted as f64 / known as f64;
-    let figures = format!("has {wanted} trips, where the study has {known}");
+fn check_total([own, known]: [f64; 2], place: &Place, [case, other]: [&str; 2]) -> Result<Option<String>> {
+    let factor = own / known;
+    let figures = format!("has {own:.0} trips, where the {other} has {known:.0}");
     let advice = format!(
-        "all the {case}'s trips, and not only those that change, for the study's period and at its scale"
+        "all the {case}'s trips, and not only those that change, for the study's period and at its scale. A demand.toml can state its `scale`"
     );
     if !(1.0 / MOST_FACTOR..=MOST_FACTOR).contains(&factor) {
         return Err(place.clone().error(format!("it {figures}"), format!("give {advice}")));

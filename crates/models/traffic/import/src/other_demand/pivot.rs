@@ -1,79 +1,223 @@
-//! The import's trips, changed by the difference between two tables. Fractions that both have then cancel before anything is rounded.
+//! The import's trips, changed by the difference between two tables. Only that is rounded, so a cell that is the same in both
+//! keeps just its trips.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 use tidewarp_model::LpId;
 use tidewarp_model::hash::mix;
-use tidewarp_traffic::rules::Classes;
+use tidewarp_traffic::rules::ClassId;
 
-use super::matching::{Known, MOST_OVERLAPS, Wanted, holds};
+use super::table::Setting;
+use super::{AddedTrips, DroppedTrip, TripChanges};
 use crate::demand::Period;
-use crate::od_table::{Volume, Zone};
+use crate::od_table::{Volume, pick_nodes};
+use crate::reach::Reach;
 
-struct Cell {
-    of: Volume,
-    /// Without the project, and with it.
-    volumes: [f64; 2],
-    known: Vec<[LpId; 2]>,
+/// Where a table's periods overlap, a trip's own is looked for among so many.
+const MOST_OVERLAPS: usize = 256;
+/// Volumes that differ by no greater share are the same figure, summed in another order or saved with fewer digits.
+const PRECISION: f64 = 1e-7;
+/// Of one trip.
+const STEPS: f64 = 1_048_576.0;
+/// Its multiples fall evenly between two whole numbers.
+const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
+
+/// A trip of the import.
+#[derive(Clone, Copy)]
+pub struct Known {
+    pub class: ClassId,
+    pub zones: [u32; 2],
+    pub period: Period,
+    /// Under some seed.
+    pub depart: u32,
+    pub ends: [LpId; 2],
+    /// Its number, unless it has no route.
+    pub trip: Option<u32>,
 }
 
-/// A cell gains as many trips as its volume does, at the scale of its class's known trips. One that loses gives up that share of its own, since it may have none.
-pub fn pivoted(known: &[Known], tables: [Vec<Volume>; 2], zones: &[Zone]) -> Vec<Wanted> {
+struct Cell {
+    key: (ClassId, [u32; 2], Period),
+    /// Without the project, and with it.
+    volumes: [f64; 2],
+    /// The positions of its known trips, in order of departure.
+    known: Vec<usize>,
+}
+
+/// Whether the middle of the one period lies in the other.
+pub fn holds(outer: Period, inner: Period) -> bool {
+    (outer.start..=outer.start + outer.length).contains(&(inner.start + inner.length / 2))
+}
+
+/// The base's volumes, shared out among the periods that the project's table has for their class, as far as it has any.
+pub fn in_periods_of(project: &[Volume], base: Vec<Volume>) -> Vec<Volume> {
+    let (mut periods, mut shares) = (BTreeSet::new(), BTreeMap::new());
+    periods.extend(project.iter().map(|it| (it.class, it.period)));
+    let lasting = Vec::from_iter(periods.iter().filter(|(_, period)| period.length > 0));
+    let shares_of = |class, own: Period| {
+        let mut others = lasting.iter().filter(|it| it.0 == class).map(|it| it.1);
+        if periods.contains(&(class, own)) {
+            return vec![(own, 1.0)];
+        } else if own.length == 0 {
+            return vec![(others.rfind(|&other| holds(other, own)).unwrap_or(own), 1.0)];
+        }
+        let (mut parts, mut at, end) = (Vec::new(), own.start, own.start + own.length);
+        for other in others.chain([Period { start: end, length: 0 }]) {
+            let [from, to] = [other.start, other.start + other.length].map(|time| time.clamp(at, end));
+            let both = [(Period { start: at, length: from - at }, from - at), (other, to - from)];
+            parts.extend(both.into_iter().filter(|&(_, length)| length > 0));
+            at = to;
+        }
+        parts.into_iter().map(|(part, length)| (part, f64::from(length) / f64::from(own.length))).collect()
+    };
+    let mut shared = Vec::with_capacity(base.len());
+    for it in base {
+        let shares = shares.entry((it.class, it.period)).or_insert_with(|| shares_of(it.class, it.period));
+        shared.extend(shares.iter().map(|&(period, share)| Volume { period, trips: share * it.trips, ..it }));
+    }
+    shared
+}
+
+/// A cell gains as many trips as its volume does, times its class's scale. One that loses gives up that share of its own, since
+/// it may have none. The trips with no route that are left are among the added ones, and their number is given too.
+pub fn changes(
+    mut known: Vec<Known>,
+    tables: [Vec<Volume>; 2],
+    scales: &[f64],
+    Setting { roads, zones, .. }: &Setting,
+) -> (TripChanges, u64) {
+    known.par_sort_by_key(|it| (it.class, it.depart));
+    let (cells, has_choices) = (cells_of(&known, tables), zones.iter().any(|zone| zone.nodes.len() > 1));
+    let (mut is_dropped, mut added, mut serial) = (vec![false; known.len()], BTreeMap::<_, u32>::new(), 0);
+    let (mut gains, mut losses) = (Rounder::default(), Rounder::default());
+    for of_class in cells.chunk_by(|one, next| one.key.0 == next.key.0) {
+        let class = of_class[0].key.0;
+        let mut reach = has_choices.then(|| Reach::of(roads, class));
+        for pair in of_class.chunk_by(|one, next| one.key.1 == next.key.1) {
+            let gained =
+                gains.round(pair.iter().map(|cell| scales[usize::from(class)] * cell.change().max(0.0)));
+            let lost = losses.round(pair.iter().map(|cell| match cell.change() {
+                change if change < 0.0 => cell.known.len() as f64 * -change / cell.volumes[0],
+                _ => 0.0,
+            }));
+            for (cell, (gained, lost)) in pair.iter().zip(gained.into_iter().zip(lost)) {
+                let (_, [from, to], period) = cell.key;
+                let draw = mix(mix(u64::from(from) << 32 | u64::from(to)) ^ u64::from(period.start));
+                evenly(&cell.known, lost.min(cell.known.len()), draw).for_each(|&at| is_dropped[at] = true);
+                for period in cell.periods_of_new(gained, &known, draw) {
+                    serial += 1;
+                    let nodes = [from, to].map(|zone| &zones[zone as usize].nodes[..]);
+                    let ends = pick_nodes(nodes, serial, reach.as_mut()).map(|node| node as LpId);
+                    *added.entry((ends, class, period)).or_default() += 1;
+                }
+            }
+        }
+    }
+
+    let (mut dropped, mut unrouted) = (Vec::new(), 0);
+    for (Known { class, period, ends, trip, .. }, is_dropped) in known.into_iter().zip(is_dropped) {
+        match trip {
+            Some(trip) if is_dropped => dropped.push(DroppedTrip { origin: ends[0], trip }),
+            None if !is_dropped => {
+                *added.entry((ends, class, period)).or_default() += 1;
+                unrouted += 1;
+            }
+            _ => {}
+        }
+    }
+    dropped.sort_unstable();
+    added.retain(|([origin, destination], ..), _| origin != destination);
+    let added = added.into_iter().scan(0, |next, (([origin, destination], class, period), trips)| {
+        let (first, period) = (std::mem::replace(next, *next + trips), [period.start, period.length]);
+        Some(AddedTrips { origin, destination, class, period, first, trips, are_connected: false })
+    });
+    (TripChanges { dropped, added: added.collect() }, unrouted)
+}
+
+/// In order. A trip that the base has no volume for is in none.
+fn cells_of(known: &[Known], tables: [Vec<Volume>; 2]) -> Vec<Cell> {
     let key = |it: &Volume| (it.class, it.zones, it.period);
     let mut all = Vec::from_iter(
-        tables.into_iter().zip(0..).flat_map(|(table, case)| table.into_iter().map(move |it| (it, case))),
+        tables.into_iter().zip(0_u8..).flat_map(|(table, case)| table.into_iter().map(move |it| (it, case))),
     );
     all.par_sort_by_key(|(it, _)| key(it));
     let mut cells = Vec::from_iter(all.chunk_by(|one, next| key(&one.0) == key(&next.0)).map(|own| {
         let volumes = [0, 1].map(|case| own.iter().filter(|it| it.1 == case).map(|it| it.0.trips).sum());
-        Cell { of: own[0].0, volumes, known: Vec::new() }
+        Cell { key: key(&own[0].0), volumes, known: Vec::new() }
     }));
+    let cell_of = |&Known { class, zones, period, depart, .. }: &Known| {
+        let begun =
+            cells.partition_point(|it| it.key <= (class, zones, Period { start: depart, length: u32::MAX }));
+        let of_pair = (0..begun).rev().take_while(|&at| (cells[at].key.0, cells[at].key.1) == (class, zones));
+        let own = cells.binary_search_by_key(&(class, zones, period), |it| it.key).into_iter();
+        let moment = Period { start: depart, length: 0 };
+        own.chain(of_pair.take(MOST_OVERLAPS))
+            .find(|&at| cells[at].volumes[0] > 0.0 && holds(cells[at].key.2, moment))
+    };
+    let places: Vec<_> = known.par_iter().map(cell_of).collect();
+    for (trip, place) in places.into_iter().enumerate() {
+        place.into_iter().for_each(|at| cells[at].known.push(trip));
+    }
+    cells
+}
 
-    let mut totals = [[0.0; 2]; Classes::MOST];
-    known.iter().for_each(|it| totals[usize::from(it.class)][0] += 1.0);
-    cells.iter().for_each(|it| totals[usize::from(it.of.class)][1] += it.volumes[0]);
-    let scales =
-        totals.map(|[known, listed]: [f64; 2]| if known * listed > 0.0 { known / listed } else { 1.0 });
+impl Cell {
+    fn change(&self) -> f64 {
+        let [before, after] = self.volumes;
+        if (after - before).abs() > PRECISION * before + 1e-8 { after - before } else { 0.0 }
+    }
 
-    let mut wanted = Vec::new();
-    for &Known { class, zones, period, depart, trip, destination } in known {
-        let begun = cells.partition_point(|cell| {
-            key(&cell.of) <= (class, zones, Period { start: depart, length: u32::MAX })
-        });
-        let of_pair = cells[..begun]
-            .iter_mut()
-            .rev()
-            .take_while(|cell| (cell.of.class, cell.of.zones) == (class, zones));
-        let is_own = |cell: &&mut Cell| {
-            cell.volumes[0] > 0.0 && holds(cell.of.period, Period { start: depart, length: 0 })
+    /// New trips leave as the cell's own do, or as the class's do if it has too few to tell.
+    fn periods_of_new(&self, count: usize, known: &[Known], draw: u64) -> Vec<Period> {
+        let (class, _, period) = self.key;
+        let within = |like: &Known| {
+            let Period { start, length } = like.period;
+            if start >= period.start && start + length <= period.start + period.length {
+                like.period
+            } else {
+                period
+            }
         };
-        let ends = [trip.origin, destination];
-        match of_pair.take(MOST_OVERLAPS).find(is_own) {
-            Some(cell) => cell.known.push(ends),
-            None => wanted.push(Wanted { class, zones, period, ends }),
+        if self.known.len() >= count {
+            return evenly(&self.known, count, draw).map(|&at| within(&known[at])).collect();
+        }
+        let before = |time| known.partition_point(|it| (it.class, it.depart) < (class, time));
+        let meanwhile = &known[before(period.start)..before(period.start + period.length)];
+        if meanwhile.len() >= count {
+            evenly(meanwhile, count, draw).map(within).collect()
+        } else {
+            vec![period; count]
         }
     }
+}
 
-    // Fractions are carried from cell to cell, those of gains apart from those of losses.
-    let mut carried = [0.5; 2];
-    for (Cell { of: Volume { class, zones: pair, period, .. }, volumes: [before, after], known }, draw) in
-        cells.into_iter().zip(0..)
-    {
-        let losing = if after < before { known.len() as f64 * (before - after) / before } else { 0.0 };
-        let [gained, lost] = [(0, scales[usize::from(class)] * (after - before).max(0.0)), (1, losing)].map(
-            |(kind, trips): (usize, f64)| {
-                let due = carried[kind] + trips;
-                carried[kind] = due.fract();
-                due as usize
-            },
-        );
-        wanted.extend((0..(known.len() + gained).saturating_sub(lost)).map(|place| {
-            let node = |end: usize| {
-                let nodes = &zones[pair[end] as usize].nodes;
-                nodes[(mix(mix(2 * draw + end as u64) ^ place as u64) % nodes.len() as u64) as usize] as LpId
-            };
-            let ends = place.checked_rem(known.len()).map_or_else(|| [node(0), node(1)], |like| known[like]);
-            Wanted { class, zones: pair, period, ends }
-        }));
+/// Carries fractions of trips from one pair of zones to the next.
+#[derive(Default)]
+struct Rounder {
+    total: f64,
+    pairs: f64,
+}
+
+impl Rounder {
+    /// Each of a pair's figures, their sum, and the sum of all so far become one of the two whole numbers next to it.
+    /// No period is favoured, even if every pair has the same figures.
+    fn round(&mut self, figures: impl Iterator<Item = f64> + Clone) -> Vec<usize> {
+        // In these steps the sums are exact, and one that should be whole is.
+        let (sum, so_far) = ((figures.clone().sum::<f64>() * STEPS).round() / STEPS, self.total.round());
+        (self.total, self.pairs) = (self.total + sum, self.pairs + f64::from(sum > 0.0));
+        let (is_raised, lacking) = (self.total.round() - so_far > sum.floor(), 1.0 - sum.fract());
+        let draw = (0.5 + self.pairs * GOLDEN_RATIO).fract();
+        let mut due = if is_raised { lacking + draw * (1.0 - lacking) } else { draw * lacking };
+        let whole = |figure: f64| {
+            let with_it = due + figure;
+            due = with_it.fract();
+            with_it as usize
+        };
+        figures.map(whole).collect()
     }
-    wanted
+}
+
+/// So many of some items, evenly spaced.
+fn evenly<T>(items: &[T], count: usize, draw: u64) -> impl Iterator<Item = &T> {
+    (0..count).map(move |place| &items[(place * items.len() + (draw % items.len() as u64) as usize) / count])
 }

@@ -1,17 +1,15 @@
 //! A table of demand, read in the terms of a network that has been imported.
 
-use std::collections::HashMap;
 use std::path::Path;
 
 use clap::Parser;
-use tidewarp_model::LpId;
 use tidewarp_traffic::rules::{Class, ClassId, Rules};
 
-use super::matching::Wanted;
-use crate::demand::{Period, Target, Trip};
+use super::saved::Terms;
+use crate::demand::Period;
 use crate::formats::demand_tables;
 use crate::notes::{Notes, file_name};
-use crate::od_table::{Rounding, Volume, Zone};
+use crate::od_table::{Volume, Zone};
 use crate::options::Options;
 use crate::problem::{Place, Result};
 use crate::roads::Roads;
@@ -23,75 +21,81 @@ pub struct Setting {
     pub zones: Vec<Zone>,
     /// When its trips leave.
     pub span: Period,
-    pub scale: f64,
-    pub options: Vec<String>,
+    /// How the last table was read, which is the import's own at first.
+    pub terms: Terms,
 }
 
 pub struct Table {
     pub place: Place,
-    /// As an import would round them, and as they are. Neither has those within a zone.
-    pub trips: Vec<Wanted>,
     pub volumes: Vec<Volume>,
+    /// With those that it names and gives no trips.
     pub classes: Vec<ClassId>,
-    pub rounding: Rounding,
+    /// Whether it gives some period no trips, so that its times are more than those of its trips.
+    pub has_empty_periods: bool,
     pub reading: Vec<String>,
     pub warnings: Vec<String>,
 }
 
 impl Setting {
+    /// Reads a table as the last one was read, but for what it states itself.
     pub fn read(&mut self, path: &Path) -> Result<Table> {
-        let (place, name) = (Place::whole(path), file_name(path));
+        let (place, name, terms) = (Place::whole(path), file_name(path), &mut self.terms);
+        let format = if terms.is_tntp { "tntp" } else { "gmns" };
         let arguments =
-            ["import", "gmns", "--out=.", "."].into_iter().chain(self.options.iter().map(String::as_str));
+            ["import", format, "--out=.", "."].into_iter().chain(terms.options.iter().map(String::as_str));
         let options = Options::try_parse_from(arguments).map_err(|error| {
             place.clone().error(
                 format!("the study's `demand_options` are wrong: {}", error.kind()),
                 "import the network again",
             )
         })?;
-        let mut options = Options { are_inherited: true, ..options };
-        (options.path, options.period, options.demand_scale) =
-            (path.into(), Some(self.span), Some(self.scale));
+        let options = Options {
+            path: path.into(),
+            period: terms.period,
+            demand_scale: terms.scale,
+            are_inherited: true,
+            inherited_period: Some(if terms.assumes_morning { Period::MORNING } else { self.span }),
+            ..options
+        };
         let (mut notes, mut rules) = (Notes::new(&[]), Rules::default());
         notes.decimal_mark = options.decimal_mark;
-        let files = demand_tables::named(path.into(), &mut notes)?;
-        let table = demand_tables::read(&files, &options, &mut rules, &mut notes)?;
-        let classes = same_classes(&classes_of(&rules), &classes_of(&self.roads.rules), &place)?;
-        let (rounding, mut volumes) = (table.rounding(), table.volumes(&mut self.zones, &self.roads));
-        volumes.iter_mut().for_each(|it| it.class = classes[usize::from(it.class)]);
-
-        let zones = self.zones.iter().map(|zone| Zone { id: zone.id.clone(), nodes: zone.nodes.clone() });
-        let demand = table.into_trips(zones.collect(), &self.roads, |place, id| {
+        let files = demand_tables::in_place_of(&terms.files, path, &mut notes)?;
+        let mut table = demand_tables::read(&files, &options, &mut rules, &mut notes)?;
+        terms.files = std::mem::take(&mut notes.reading.files);
+        let mut classes = same_classes(&classes_of(&rules), &classes_of(&self.roads.rules), &place)?;
+        if terms.takes_nodes_for_zones {
+            table.take_nodes_for_zones();
+        }
+        let (cells, _) = table.place(&mut self.zones, &self.roads, |place, id| {
             place.error(
                 format!("the study has no zone `{id}`"),
                 "use the zones of the table that was imported",
             )
         })?;
-        let places = HashMap::<_, u32>::from_iter(self.zones.iter().map(|zone| &zone.id).zip(0..));
-        let places = Vec::from_iter(demand.zoning.zones.iter().map(|zone| places.get(&zone.id).copied()));
-        let want = |&Trip { period, journey, zones, .. }: &Trip| {
-            let (Target::Node(destination), [from, to]) = (journey.target, zones?) else { return None };
-            let (class, zones) =
-                (classes[usize::from(journey.class)], [places[from as usize]?, places[to as usize]?]);
-            Some(Wanted {
-                class,
-                zones,
-                period,
-                ends: [journey.origin, destination].map(|node| node as LpId),
-            })
-        };
-        let trips = Vec::from_iter(demand.trips.iter().filter_map(want));
+        let mut volumes = cells.volumes(Some).expect("the cells were made here");
+        volumes.iter_mut().for_each(|it| it.class = classes[usize::from(it.class)]);
+        let (zeros, known) = (std::mem::take(&mut notes.reading.zeros), classes_of(&self.roads.rules));
+        let is_emptied =
+            |class: &Class| zeros.classes.iter().any(|it| it.name.eq_ignore_ascii_case(&class.name));
+        classes
+            .extend((0..).zip(&known).filter(|(_, class)| is_emptied(class)).map(|(id, _): (ClassId, _)| id));
+        classes.sort_unstable();
+        classes.dedup();
 
-        let reading = std::mem::take(&mut notes.reading.lines);
+        let mut reading = std::mem::take(&mut notes.reading.lines);
+        reading.extend(terms.files.iter().filter_map(|file| {
+            let scale = file.scale.unwrap_or(1.0) * terms.scale.unwrap_or(1.0);
+            (scale != 1.0)
+                .then(|| format!("in {}, every figure times {}", file_name(&file.path), scale as f32))
+        }));
         let caveats = notes.finish().1;
         let doubts = caveats.guesses.into_iter().map(|it| format!("{name} rests on a guess: {}.", it.text));
         let unused = caveats.unused.into_iter().map(|text| format!("Not used of {name}: {text}."));
         Ok(Table {
             place,
-            trips,
             volumes,
             classes,
-            rounding,
+            has_empty_periods: zeros.has_periods,
             reading,
             warnings: doubts.chain(unused).collect(),
         })

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Entry, words_of};
 use crate::problem::{Place, Result};
@@ -22,12 +22,15 @@ pub enum Role {
 }
 
 /// What is left open here comes from the row, or else from the table.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Vehicles {
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub class: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub period: Option<String>,
     /// The figures are persons, and so many of them make a vehicle.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub persons_per_vehicle: Option<f64>,
     /// The figures add up those of these names, so they count only where those have none.
     #[serde(default)]
@@ -48,6 +51,17 @@ impl Role {
 
     pub fn vehicles(&self) -> Option<&Vehicles> {
         if let Self::Vehicles(vehicles) = self { Some(vehicles) } else { None }
+    }
+}
+
+impl Serialize for Role {
+    fn serialize<S: Serializer>(&self, output: S) -> std::result::Result<S::Ok, S::Error> {
+        match self {
+            Self::Key(key) => output.serialize_str(key),
+            Self::Vehicles(vehicles) => vehicles.serialize(output),
+            Self::NotDriven => output.serialize_str("not driven"),
+            Self::Ignored => output.serialize_str("ignored"),
+        }
     }
 }
 
@@ -104,13 +118,20 @@ impl fmt::Display for Role {
 
 pub type Roles = BTreeMap<String, Role>;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Statement {
     pub columns: Roles,
     /// By the heading of their column.
     pub labels: BTreeMap<String, Roles>,
     /// Where it stands, unless there is none.
+    #[serde(skip)]
     pub place: Option<Place>,
+    /// The table that it is for, if its columns were stated for the one that this takes the place of.
+    #[serde(skip)]
+    pub inherits_columns: Option<Place>,
+    /// The same for its labels, of which that table need not have all.
+    #[serde(skip)]
+    pub inherits_labels: Option<Place>,
 }
 
 /// A name may be spelt in another case, or with other marks between its words, if that leaves no doubt.
@@ -137,10 +158,17 @@ impl Statement {
         Ok(placed)
     }
 
+    /// Of the labels' roles, or of their columns, those that the table must have, if it has these names.
+    pub fn binding<T: Clone>(&self, stated: &BTreeMap<String, T>, names: &[String]) -> BTreeMap<String, T> {
+        let mut binding = stated.clone();
+        binding.retain(|name, _| self.inherits_labels.is_none() || position_of(name, names).is_some());
+        binding
+    }
+
     /// Gives some of a column's labels these roles, which may be among `keys`.
     pub fn apply(&self, roles: &Roles, labels: &mut [Entry], keys: &[&str]) -> Result<()> {
         let names = Vec::from_iter(labels.iter().map(|label| label.name.clone()));
-        for (label, role) in labels.iter_mut().zip(self.place_among(roles, &names)?) {
+        for (label, role) in labels.iter_mut().zip(self.place_among(&self.binding(roles, &names), &names)?) {
             if let Some(Role::Key(word)) = &role
                 && !keys.contains(&word.as_str())
             {
@@ -154,14 +182,19 @@ impl Statement {
     pub fn find(&self, name: &str, names: &[String]) -> Result<usize> {
         position_of(name, names).ok_or_else(|| {
             let some = Vec::from_iter(names.iter().take(40).map(|name| format!("`{name}`"))).join(", ");
-            self.error(
-                format!("the table has no `{name}`"),
-                format!("name one of {some}, or delete the line"),
-            )
+            let fix = match self.inherits_columns {
+                Some(_) => {
+                    "give it the headings of the study's table, or state its own `columns` in a demand.toml"
+                        .into()
+                }
+                None => format!("name one of {some}, or delete the line"),
+            };
+            self.error(format!("the table has no `{name}`"), fix)
         })
     }
 
     pub fn error(&self, problem: impl ToString, fix: impl ToString) -> crate::InputError {
-        self.place.clone().expect("what is stated has a place").error(problem, fix)
+        let place = self.place.as_ref().or(self.inherits_columns.as_ref()).or(self.inherits_labels.as_ref());
+        place.cloned().expect("what is stated has a place").error(problem, fix)
     }
 }

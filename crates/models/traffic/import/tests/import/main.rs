@@ -23,6 +23,7 @@ mod omx;
 mod osm;
 mod osm_rules;
 mod osm_unobeyed;
+mod other_demands;
 mod pbf;
 mod precedence;
 mod recovering;

@@ -3,11 +3,14 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::symlink;
+use std::path::PathBuf;
 
 use clap::Parser;
 use flate2::write::GzEncoder;
 use tempfile::TempDir;
-use tidewarp_import::{ImportedTraffic, InputError, Labels, Options, Summary, import};
+use tidewarp_import::{
+    ImportedTraffic, InputError, Labels, Options, OtherDemand, SavedTables, Summary, TripChanges, import,
+};
 use tidewarp_model::{Model, Scenario, ScenarioError, Time, parse_clock};
 use tidewarp_traffic::rules::Rules;
 
@@ -106,6 +109,19 @@ pub struct Trip {
 }
 
 impl Import {
+    /// In the folder of the input files.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// What one of the input files would change, as a project's table.
+    pub fn other_demand(&self, name: &str, base: Option<&str>) -> Result<TripChanges, String> {
+        let (scenario, base) = (self.scenario(""), base.map(|name| self.path(name)));
+        let saved = SavedTables::beside(&scenario).unwrap();
+        let read = OtherDemand::read(&self.path(name), base.as_deref(), saved.as_deref(), &scenario);
+        read.map(|it| it.changes).map_err(|error| error.to_string())
+    }
+
     pub fn text(&self, name: &str) -> String {
         fs::read_to_string(self.folder.path().join("out").join(name)).unwrap()
     }

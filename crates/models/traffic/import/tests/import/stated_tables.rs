@@ -38,6 +38,9 @@ fn a_name_that_would_change_the_trips_is_asked_about_with_its_total() {
         ("o,d,Car,Truck (M/H)\nA,D,9,4\n", r#""Truck (M/H)" = { class = "truck" }"#, 13),
         ("o,d,Car (base),Car (future)\nA,D,9,4\n", r#""Car (future)" = { class = "car" }"#, 13),
         ("o,d,HOV2 (persons),SOV\nA,D,8,4\n", "persons_per_vehicle = 2 }", 8),
+        ("o,d,Car (PCU),HGV (PCU)\nA,D,9,8\n", r#"{ class = "hgv", persons_per_vehicle = 2 }"#, 13),
+        ("o,d,Trips (veh),Trips (PCU)\nA,D,13,17\n", r#""Trips (PCU)" = "ignored""#, 13),
+        ("o,d,class,Trips (pcu)\nA,D,car,9\nA,D,hgv,8\n", "counts passenger car units", 13),
         ("o,d,hour,Leicht,Schwer\nA,D,7,9,4\n", r#""Leicht" = { class = "leicht" }"#, 13),
         (
             "o,d,class,trips\nA,D,car,9\nA,D,Transit van,4\n",
@@ -65,6 +68,7 @@ fn known_names_need_no_statement() {
         ("o,d,mode,trips\nA,D,car,13\nA,D,National Rail,4\nA,D,Cargo bike,4\nA,D,Transit (BART),4\n", &[]),
         ("o,d,Car driver,Bus passenger,time_bus\nA,D,13,4,7\n", &[]),
         ("o,d,Trucks (under 7.5t),Trucks (over 7.5t)\nA,D,9,4\n", &[]),
+        ("o,d,Car,HGV (PCE 2.0)\nA,D,9,4\n", &[]),
         ("o,d,LT_TRK,MD_TRK\nA,D,9,4\n", &[]),
         ("o,d,Light,Heavy,Total,PCU,Rank,__index_level_0__\nA,D,9,4,13,17,1,5\n", &[]),
         ("o,d,auto_vehicles,auto_occupants\nA,D,13,17\n", &[]),
@@ -81,6 +85,20 @@ fn known_names_need_no_statement() {
     ] {
         assert_eq!(with(demand).import(options).summary.trips, 13, "{demand}");
     }
+}
+
+#[test]
+fn a_corner_or_a_title_that_puts_the_figures_in_doubt_is_asked_about() {
+    for corner in ["Destination \\ Origin", "To/From", "Destinations/Origins", "d_zone_id"] {
+        assert!(
+            with(&format!("{corner},1,2\n1,0,5\n2,0,0\n")).refusal(&[]).contains("rows may be destinations")
+        );
+    }
+    let titled = "Table 3: Vehicle trips (thousands)\no,d,trips\nA,D,0.013\n";
+    assert!(with(titled).refusal(&[]).contains("says `thousands`"));
+    let import = stated(titled, "scale = 1000").import(&[]);
+    assert!(import.summary.trips == 13 && import.has_note("passed over: Table 3: Vehicle trips (thousands)"));
+    assert!(with("Quelle,Ziel,Fahrten\nA,D,9\n").refusal(&[]).contains(r#"= "origin""#));
 }
 
 #[test]

@@ -32,7 +32,8 @@ pub struct Curve(Vec<(f64, Vec<f64>)>);
 
 /// What comes before a heading's unit, and that unit's size.
 fn split(table: &Table, column: usize, units: &[(&str, f64)]) -> Option<(String, f64)> {
-    let unit = table.unit(Some(column)).map(|unit| format!("_{}", unit.replace(['/', ' '], "_")));
+    let unit = table.unit(Some(column)).map(|unit| format!("_{}", unit.replace(['/', ' ', '-'], "_")));
+    let unit = unit.map(|unit| unit.replace("_vehicle_", "_").replace("_veh_", "_"));
     let whole = format!("{}{}", table.heading(Some(column)), unit.unwrap_or_default()).replace("_per_", "_");
     units.iter().find_map(|&(ending, size)| Some((whole.strip_suffix(ending)?.to_owned(), size)))
 }

@@ -1,13 +1,15 @@
 //! Which column of a file of counts has which role.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use tidewarp::Time;
 use tidewarp_import::reading::{
     Headings, Meaning, Reading, Role, Sense, Title, Vehicles, lists, names, words_of,
 };
 use tidewarp_import::{Column, InputError, Modes, Table, parse_span};
+use tidewarp_model::format_clock;
 
-use super::other_columns::{has_word, is_a_date, names_time};
+use super::other_columns::{has_word, is_a_date, names_time, start_of, step_minutes};
 use super::source::CountsFile;
 
 pub const KEYS: [&str; 16] = [
@@ -57,7 +59,7 @@ impl Columns {
         };
         let ends = ["from_node_id", "to_node_id"].map(|name| key(table, name, None));
         if ends.contains(&None) {
-            table.required_columns([names("counts: link_id")])?;
+            table.required_keys([("link_id", names("counts: link_id"))], "counts.toml")?;
         }
         let [from, to] = ["from", "to"].map(|name| {
             let bare = |heading: &str| heading.replace("time", "").replace("period", "").replace('_', "");
@@ -89,6 +91,16 @@ impl Columns {
             ["link_id", "direction", "class", "screenline", "group", "weight", "held_out"]
                 .map(|name| key(table, name, None));
         let counts = counts(table, reading, file)?;
+        for &at in counts.iter().filter(|&&at| table.is_in_car_units(at) || table.is_titled_in_car_units(at))
+        {
+            let entry = &mut reading.columns[at];
+            entry.doubt = (!entry.is_stated).then(|| {
+                format!(
+                    "`{}` counts passenger car units, and the model counts vehicles. State how many make one, on average, as its persons_per_vehicle",
+                    entry.name
+                )
+            });
+        }
 
         let is_other = |&at: &usize| match &reading.columns[at].role {
             Role::Key(key) => ["station", "date", "group"].contains(&key.as_str()),
@@ -157,14 +169,28 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
         .filter(|&at| table.glimpse(at).is_some() && !is_a_time(table.heading(Some(at))));
     let titles =
         Vec::from_iter(Vec::from_iter(with_figures).into_iter().map(|at| (at, headings.title(table, at))));
-    for (at, title) in titles.clone() {
+    let labels = Vec::from_iter(titles.iter().map(|&(at, _)| table.label(at).to_owned()));
+    let starts = BTreeSet::from_iter(
+        labels.iter().map(String::as_str).filter(|it| it.contains(':') && start_of(it).is_some()),
+    );
+    let step_ms = step_minutes(&starts).map_or(0, |minutes| Time::from(minutes) * 60_000);
+    for ((at, title), label) in titles.clone().into_iter().zip(&labels) {
         let is_within = |(other, part): &(usize, Title)| {
             *other != at
                 && part.sense == Sense::Trips
                 && title.scope.includes(&part.scope)
                 && !part.scope.includes(&title.scope)
         };
-        let is_a_total = title.scope.is_called_a_total() && titles.iter().any(is_within);
+        // The first row's figures show it, beside columns such as `EB` and `WB`.
+        let others = titles.iter().filter(|it| it.0 != at && it.1.sense != Sense::Measure);
+        let sum: f64 = others.filter_map(|it| table.glimpse(it.0)).sum();
+        let adds_up = table.glimpse(at).is_some_and(|own| (own - sum).abs() <= 1.0);
+        let is_a_total =
+            title.scope.is_called_a_total() && (titles.iter().any(is_within) || adds_up && titles.len() > 1);
+        let start = start_of(label).filter(|_| starts.contains(label.as_str()));
+        let period = start
+            .map(|start| [start, start + step_ms].map(format_clock).join("-"))
+            .or(title.scope.period.clone());
         let is_traffic = title
             .scope
             .vehicles
@@ -175,8 +201,7 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
             Some(format!("there is no column count, and nothing says whether `{}` holds counts", entry.name));
         if title.sense != Sense::Measure && is_traffic && !is_a_total {
             let class = title.mode.filter(|_| title.sense == Sense::Trips);
-            entry.role =
-                Role::Vehicles(Vehicles { class, period: title.scope.period, ..Vehicles::default() });
+            entry.role = Role::Vehicles(Vehicles { class, period, ..Vehicles::default() });
             table.take(at);
         }
     }

@@ -96,16 +96,22 @@ pub struct Read {
 /// The rows that can be read. The others add to `errors`, and one whose count is missing is passed over.
 pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Read, InputError> {
     let mut table = Table::of_bytes(&file.path, &file.table, names("counts: count"))?;
+    table.refuse_a_multiple_in_title(
+        "put that in the counts' heading, as in `count (thousands)`, or delete the title if they are single vehicles",
+    )?;
     let mut reading = Reading::of_columns(&mut table, &file.statement, &KEYS, "counts: ")?;
     let columns = Columns::find(&mut table, &mut reading, file)?;
     let mut labels = labels(file, &columns, &reading)?;
     let (mut times, mut warnings) = (file.times.clone(), Vec::new());
     let rates = Vec::from_iter(columns.counts.iter().map(|&at| table.hours_of_rate(Some(at))));
-    let is_hourly = |at: &usize| {
-        reading.columns[*at].doubt.is_some()
-            && ["vph", "hourly", "per_h"].iter().any(|it| table.heading(Some(*at)).contains(it))
+    let suggested = |minutes: u16, says_so: fn(&str) -> bool| {
+        let has_one = |at: &usize| reading.columns[*at].doubt.is_some() && says_so(table.heading(Some(*at)));
+        columns.counts.iter().any(has_one).then_some(minutes)
     };
-    times.per_minutes = times.per_minutes.or(columns.counts.iter().any(is_hourly).then_some(60));
+    let hourly = suggested(60, |heading| ["vph", "hourly", "per_h"].iter().any(|it| heading.contains(it)));
+    let daily =
+        suggested(1440, |heading| heading.split('_').any(|it| ["adt", "aadt", "daily"].contains(&it)));
+    times.per_minutes = times.per_minutes.or(hourly).or(daily);
     let rate =
         times.per_minutes.map(|minutes| f64::from(minutes) / 60.0).or(rates.iter().find_map(|&rate| rate));
 
@@ -210,9 +216,14 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
                 warnings.push("not used: the unit of the hourly counts that have no from and to, which are set against the whole run".into());
             } else {
                 let period = [start, end].map(tidewarp_model::format_clock).join("-");
-                let doubt = format!(
-                    "the counts are for {hours} h, and nothing says when. The trips leave in {period}"
-                );
+                let doubt = match hours < 24.0 {
+                    true => format!(
+                        "the counts are for {hours} h, and nothing says when. The trips leave in {period}"
+                    ),
+                    false => format!(
+                        "the counts are for {hours} h, and the trips leave only in {period}. Give counts of those hours"
+                    ),
+                };
                 (reading.columns[columns.counts[0]].doubt, times.period) =
                     (Some(doubt), Some(period).filter(|_| hours < 24.0));
             }
@@ -371,6 +382,10 @@ fn period(
                 Ok(Some(start..if end < start || end == 0 { end + DAY } else { end }))
             }
             (Some(start), None, Some(minutes)) => Ok(Some(start..start + Time::from(minutes) * 60_000)),
+            (None, Some(end), Some(minutes)) => {
+                let (end, length) = (if end == 0 { DAY } else { end }, Time::from(minutes) * 60_000);
+                Ok(Some(end.saturating_sub(length)..end))
+            }
             (None, None, _) => {
                 times.period.as_deref().filter(|_| !times.are_whole_run()).map(span).transpose()
             }

@@ -1,6 +1,7 @@
 //! Traffic counts, and how well a loading matches them.
 
 mod columns;
+mod directions;
 mod file;
 mod fit;
 mod lane_sums;
@@ -24,7 +25,7 @@ pub use source::CountsFile;
 use tidewarp::hash::mix;
 use tidewarp::{Scenario, Time};
 use tidewarp_import::reading::{is_told_from_cars, lists};
-use tidewarp_import::{Errors, InputError, TripCounts};
+use tidewarp_import::{Errors, InputError, Place, TripCounts};
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
@@ -61,8 +62,8 @@ pub struct Count {
     pub links: Vec<u32>,
     /// `None` for the whole run.
     pub period: Option<Range<Time>>,
-    /// Those in which the trips leave, if it is for the whole run, and is to be judged.
-    #[serde(skip)]
+    /// Those in which the trips leave, if it is for the whole run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     run_hours: Option<f64>,
     /// The run is of a whole day that begins after the period does, so the same hours of the next day count too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -96,7 +97,6 @@ impl Count {
         self.period.is_none() || self.periods().any(|period| period.contains(&time))
     }
 
-    /// A calibration takes one for the whole run as one hour's.
     pub fn hours(&self) -> f64 {
         self.period.as_ref().map(hours_of).or(self.run_hours).unwrap_or(1.0)
     }
@@ -150,8 +150,6 @@ impl Counts {
             Model { has_classes, knows_class: &knows_class, lasts_a_day, departures: &|| departures.clone() };
         let Read { mut rows, reading, mut warnings } = file::read(source, &model, &mut errors)?;
         warnings.extend(leave_out_other_hours(&mut rows, roads, &model));
-        let read = reading.in_words(&source.name()).into_iter().map(|line| format!("read: {line}"));
-        let notes = read.chain(warnings.iter().map(|warning| format!("warning: {warning}"))).collect();
         let sites = Sites::of(&rows, roads);
         let found = Vec::from_iter(rows.iter().map(|row| {
             let site = row.has_site().then(|| sites.find(row))?;
@@ -199,7 +197,7 @@ impl Counts {
                 screenline,
                 group,
                 links,
-                run_hours: (period.is_none() && !has_classes).then(|| hours_of(&departures).max(1.0)),
+                run_hours: period.is_none().then(|| hours_of(&departures).max(1.0)),
                 period,
                 wraps,
                 class,
@@ -216,9 +214,12 @@ impl Counts {
                 screenlines.entry(name.clone()).or_default().extend(links.iter().map(|link| link.id));
             }
         }
-        let all =
+        let mut all =
             Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
         errors.finish()?;
+        warnings.extend(directions::leave_out_sums(&mut all, &Place::whole(&source.path)));
+        let read = reading.in_words(&source.name()).into_iter().map(|line| format!("read: {line}"));
+        let notes = read.chain(warnings.iter().map(|warning| format!("warning: {warning}"))).collect();
         let [start, end] = [model.hours(roads).start, model.hours(roads).end].map(format_clock);
         ensure!(
             !all.is_empty(),

@@ -65,7 +65,11 @@ pub fn doubt(table: &Table, columns: &[usize], rows: &[Row], reading: &mut Readi
         times.minutes = step_minutes(&cells).or(times.minutes);
         let role = match () {
             () if cells.iter().all(|cell| parse_span(cell).is_some()) => Role::Key("period".into()),
-            () if step_minutes(&cells).is_some() => Role::Key("from".into()),
+            () if step_minutes(&cells).is_some() => {
+                let ends =
+                    heading(other).split('_').any(|word| ["end", "ending", "ended", "until"].contains(&word));
+                Role::Key(if ends { "to" } else { "from" }.into())
+            }
             () => Role::Ignored,
         };
         return doubt(other, "seems to say when the counts were made", role);

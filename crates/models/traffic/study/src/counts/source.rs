@@ -112,7 +112,7 @@ impl CountsFile {
         Ok(Self {
             path: path.with_file_name("").join(file),
             table: Vec::new(),
-            statement: Statement { columns, labels, place: Some(Place::whole(path)) },
+            statement: Statement { columns, labels, place: Some(Place::whole(path)), ..Statement::default() },
             times: Times { period, minutes: minutes.map(u16::from), per_minutes: per_minutes.map(u16::from) },
             stated_text: Some(text),
         })

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 pub use responder::Responder;
 use serde::{Deserialize, Serialize};
-use tidewarp::{Scenario, note};
+use tidewarp::{Folder, Scenario, note};
 use tidewarp_assign::{CutOff, Elasticity, check_ways};
-use tidewarp_import::{Imported, OtherDemand, Provenance, TripChanges};
+use tidewarp_import::{Imported, OtherDemand, Provenance, SavedTables, TripChanges};
 use tidewarp_traffic::Network;
 
 use crate::project::{Project, as_override};
@@ -122,8 +122,9 @@ impl OwnTrips {
             "--project-demand is matched to all the study's trips, and this comparison has only a sample of them; \
              leave out --sample-only, or import the whole table"
         );
-        let OtherDemand { mut changes, reading, warnings, unrouted, is_rounded_apart } =
-            OtherDemand::read(path, base, scenario)?;
+        let saved = Folder::at(&terms.study_folder).read(SavedTables::FILE)?;
+        let OtherDemand { mut changes, reading, warnings, unrouted } =
+            OtherDemand::read(path, base, saved.as_deref(), scenario)?;
         let wanted = changes.added.iter().map(|it| u64::from(it.trips)).sum::<u64>();
         let (mut with_project, file) = (scenario.clone(), path.display().to_string());
         with_project.overrides.push(as_override(&project.changes)?);
@@ -142,13 +143,6 @@ impl OwnTrips {
             own.warnings.push(format!(
                 "{} trips of {name} have no way even with the project, and are left out. Check that its links run both ways.",
                 wanted - added
-            ));
-        }
-        if is_rounded_apart && dropped > 0 {
-            own.warnings.push(format!(
-                "{name} has fractions of trips, which are rounded apart from the study's. So some of the {added} trips that it adds, and \
-                 of the {dropped} that it drops, are chance, which the interval does not cover. Give the base's table as --base-demand, \
-                 and only the difference is rounded."
             ));
         }
         reading.iter().for_each(|line| note(format_args!("read: {line}")));

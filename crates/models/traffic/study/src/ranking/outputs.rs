@@ -19,6 +19,7 @@ use crate::outputs::write_iterations;
 use crate::page;
 use crate::rounds::Figure;
 use crate::runner::{Overseer, check_own};
+use crate::standing::Cause;
 use crate::study::State;
 use crate::terms::Effort;
 use crate::verdict::{Effect, Verdict};
@@ -81,8 +82,9 @@ pub(super) fn save(
     let ranked = |(rank, index): (usize, usize)| {
         let (project, verdict) = (&asked.projects[index], verdicts[index].take());
         let [best_rank, worst_rank] = order.places(index);
-        let is_settled =
-            |it: &Verdict| it.effect != Effect::Unknown && (it.has_settled || order.is_clear(index));
+        let is_settled = |it: &Verdict| {
+            it.effect != Effect::Unknown && !it.is_early && (it.has_settled || order.is_clear(index))
+        };
         let rests = matches!(cases.trials[index].stage, Stage::Resting(_));
         let settled = rests && verdict.as_ref().is_some_and(is_settled);
         // Work that is under way may yet show that the figure is wrong.
@@ -196,6 +198,7 @@ impl RankingRecord {
             };
             let Interval { mean, low, high } = verdict.benefit();
             let remark = match effect {
+                _ if verdict.doubts.iter().any(|it| it.cause == Cause::CutShort) => " (no verdict yet)",
                 Effect::Unknown => " (no verdict)",
                 _ if !settled => " (not settled)",
                 Effect::None => " (no clear effect)",

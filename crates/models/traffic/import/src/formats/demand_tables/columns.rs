@@ -1,6 +1,8 @@
 //! A table with a row for each pair of zones, or for each trip. GMNS leaves it unspecified, so it goes under many
 //! headings.
 
+use tidewarp_traffic::rules::VehicleKind;
+
 use super::other_columns::OtherColumns;
 use super::survey::Survey;
 use super::{DemandFile, square};
@@ -10,8 +12,12 @@ use crate::notes::{Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::{Located, Result};
-use crate::reading::{Reading, names};
+use crate::reading::{Reading, Role, names};
 
+/// In bytes, as it is shown.
+const LONGEST_TITLE: usize = 120;
+/// What a draft suggests for a truck whose size nothing gives.
+const USUAL_CAR_UNITS: f64 = 2.0;
 const KEYS: [&str; 11] = [
     "origin",
     "destination",
@@ -35,6 +41,8 @@ pub struct Says {
     pub modes: Vec<String>,
     /// Those of `--occupancies` that were used.
     pub occupied: Vec<String>,
+    /// See [`Survey::multipliers`].
+    pub multipliers: Option<[bool; 2]>,
     pub repeated_pairs: Option<usize>,
     pub reading: Option<Reading>,
 }
@@ -50,10 +58,11 @@ pub fn read(
     if file.path.is_file() && !table.headings().any(|it| names("destination").contains(&it)) {
         refuse_other_formats(file)?;
     }
+    check_title(&table, file, options, notes)?;
     let reading = Reading::of_columns(&mut table, &file.statement, &KEYS, "")?;
     let has_a_volume = table.headings().any(|it| it != "total" && names("volume").contains(&it));
     if !has_a_volume && file.statement.columns.is_empty() && square::fits(&table) {
-        if file.column.is_some() || !file.statement.labels.is_empty() {
+        if file.column.is_some() || !file.statement.binding(&file.statement.labels, &[]).is_empty() {
             return Err(table
                 .heading_place()
                 .error("`column` or `labels` would have no effect on a matrix", "leave it out"));
@@ -70,6 +79,7 @@ pub fn read(
     if survey.lists_trips && survey.has_single_trips() {
         others.doubt_weights(&mut reading, &table);
     }
+    doubt_car_units(&mut reading, &table, file, &says, notes);
     others.doubt_parties(&mut reading, &table);
     others.doubt(&mut reading, &table, &says, has_twins, &file.modes);
     reading.settle(|statement| file.draft(files, &statement))?;
@@ -91,8 +101,80 @@ pub fn read(
              (state their roles in demand.toml)"
         ));
     }
+    says.multipliers = survey.multipliers();
     survey.load(&table, has_twins, &mut says, trips, notes)?;
     Ok(Says { reading: Some(reading), ..says })
+}
+
+/// A title is not read, so one that multiplies the figures needs a scale.
+fn check_title(table: &Table, file: &DemandFile, options: &Options, notes: &mut Notes) -> Result<()> {
+    if file.scale.or(options.demand_scale).is_none() {
+        table.refuse_a_multiple_in_title(
+            "give what a 1 stands for as the table's `scale` in demand.toml, or as --demand-scale",
+        )?;
+    }
+    if !table.title().is_empty() {
+        let start = &table.title()[..table.title().floor_char_boundary(LONGEST_TITLE)];
+        notes.remark(format!("the title of {} is passed over: {start}", file_name(&file.path)));
+    }
+    Ok(())
+}
+
+/// Passenger car units are vehicles only if they are of cars.
+fn doubt_car_units(reading: &mut Reading, table: &Table, file: &DemandFile, says: &Says, notes: &mut Notes) {
+    let unlike_cars = |name: &String| {
+        let class = file.modes.class(name).ok()?;
+        let size = file.figures[0].unwrap_or(class.size);
+        (class.kind != VehicleKind::Car || size != 1.0).then_some(if size > 1.0 {
+            size
+        } else {
+            USUAL_CAR_UNITS
+        })
+    };
+    // Of `Trips (veh)` and `Trips (PCU)`, the draft takes the first.
+    for at in (0..reading.columns.len()).filter(|&at| table.is_in_car_units(at)) {
+        let is_a_twin = |&other: &usize| {
+            table.heading(Some(other)) == table.heading(Some(at))
+                && !table.is_in_car_units(other)
+                && reading.columns[other].doubt.is_some()
+                && reading.columns[other].role == Role::Ignored
+        };
+        if let Some(twin) = (0..reading.columns.len()).find(is_a_twin) {
+            reading.columns[twin].role = std::mem::replace(&mut reading.columns[at].role, Role::Ignored);
+        }
+    }
+    let of_rows = reading.labels.iter().flat_map(|(_, labels)| labels).filter_map(|it| it.role.vehicles());
+    let has_other_rows = of_rows.filter_map(|it| unlike_cars(it.class.as_ref()?)).next().is_some();
+    for (at, entry) in reading.columns.iter_mut().enumerate() {
+        let Role::Vehicles(vehicles) = &mut entry.role else { continue };
+        if entry.is_stated || !vehicles.total_of.is_empty() || !table.is_in_car_units(at) {
+            continue;
+        }
+        let class = vehicles.class.as_ref().or(file.implied_class.as_ref()).or(file.class.as_ref());
+        let size = class.and_then(unlike_cars);
+        if has_other_rows {
+            for label in reading.labels.iter_mut().flat_map(|(_, labels)| labels).filter(|it| !it.is_stated) {
+                if let Role::Vehicles(own) = &mut label.role {
+                    own.persons_per_vehicle =
+                        own.class.as_ref().and_then(unlike_cars).or(own.persons_per_vehicle);
+                }
+            }
+        } else if size.is_some() {
+            vehicles.persons_per_vehicle = size;
+        } else {
+            if class.is_none() && !says.class {
+                notes.guess(format!(
+                    "each passenger car unit of {} is taken for one car",
+                    file_name(&file.path)
+                ));
+            }
+            continue;
+        }
+        entry.doubt = Some(format!(
+            "`{}` counts passenger car units. State how many make one vehicle as that class's persons_per_vehicle, and list its column as a table with that pce",
+            entry.name
+        ));
+    }
 }
 
 /// Visum's matrices begin with a line such as `$O;D3` or `$VMR`.

@@ -131,6 +131,7 @@ pub fn read(path: &Path, notes: &mut Notes) -> Result<Vec<DemandFile>> {
                 columns: entry.columns.clone(),
                 labels: entry.labels.clone(),
                 place: Some(at(start)),
+                ..Statement::default()
             },
             ..DemandFile::default()
         };

@@ -3,6 +3,7 @@
 mod columns;
 mod departures;
 mod figures;
+mod inheriting;
 mod labels;
 mod list;
 mod omx;
@@ -12,8 +13,9 @@ mod survey;
 mod volumes;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use tidewarp_traffic::rules::{Class, ClassId, Rules, VehicleKind};
 
 use super::input::{Folder, plain_name};
@@ -25,11 +27,13 @@ use crate::od_table::OdTable;
 use crate::options::{Format, Options};
 use crate::problem::{Located, Place, Result};
 use crate::profile::Profile;
-use crate::reading::{Meaning, Statement, quoted};
+use crate::reading::{Meaning, Statement, Vehicles, quoted};
 use columns::Says;
+pub use inheriting::in_place_of;
 
 /// A table, and when its trips leave. What is left open is taken from the options.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct DemandFile {
     pub path: PathBuf,
     /// Of an OMX file: the matrix, and the lookup that names its zones.
@@ -39,7 +43,13 @@ pub struct DemandFile {
     pub column: Option<String>,
     pub period: Option<Period>,
     /// How the period was chosen, if that was a guess.
+    #[serde(skip)]
     pub doubt: Option<&'static str>,
+    /// Its rows must give their classes, or their times, since it may stand for tables that differ in those.
+    #[serde(skip)]
+    pub needs_own: [bool; 2],
+    /// Once ActivitySim's list has been read: whether it had the households' rates, and the persons on each tour.
+    pub multipliers: Option<[bool; 2]>,
     pub profile: Vec<f64>,
     pub scale: Option<f64>,
     pub class: Option<String>,
@@ -157,9 +167,13 @@ pub fn choose(
     named(path, notes)
 }
 
+fn is_a_list(path: &Path) -> bool {
+    plain_name(path).ends_with(".toml")
+}
+
 /// The table at this path, or those that it lists.
-pub fn named(path: PathBuf, notes: &mut Notes) -> Result<Vec<DemandFile>> {
-    if plain_name(&path).ends_with(".toml") {
+fn named(path: PathBuf, notes: &mut Notes) -> Result<Vec<DemandFile>> {
+    if is_a_list(&path) {
         return list::read(&path, notes);
     }
     Ok(vec![DemandFile { path, ..DemandFile::default() }])
@@ -247,7 +261,8 @@ fn add(
     trips: &mut OdTable,
     notes: &mut Notes,
 ) -> Result<Says> {
-    let (name, period) = (file_name(&file.path), file.period.or(options.period).unwrap_or(Period::MORNING));
+    let (name, given) = (file_name(&file.path), file.period.or(options.period).or(options.inherited_period));
+    let period = given.unwrap_or(Period::MORNING);
     notes.mark_read(&file.path);
     trips.begin(file.profile_over(period, options)?, file.scale.unwrap_or(1.0), options);
     let matrix = file.matrix.as_ref().or(options.matrix.as_ref()).filter(|name| {
@@ -269,6 +284,30 @@ fn add(
         _ if options.format == Format::Tntp => tntp::read_trips(&file.path, trips, notes)?,
         _ => says = columns::read(file, files, options, trips, notes)?,
     }
+    inheriting::check_rows(file, &says)?;
+    notes.reading.assumes_morning |= given.is_none() && trips.has_untimed_cells();
+    let profile = if file.profile.is_empty() { &options.profile } else { &file.profile };
+    // Settings may know a class by a letter, which a list of tables would not.
+    let class =
+        file.class.as_ref().map(|name| file.modes.class(name).map_or(name.clone(), |class| class.name));
+    notes.reading.files.push(DemandFile {
+        profile: profile.clone(),
+        class,
+        multipliers: says.multipliers,
+        ..file.clone()
+    });
+    let entries =
+        says.reading.iter().flat_map(|it| it.columns.iter().chain(it.labels.iter().flat_map(|it| &it.1)));
+    let empty = entries.filter(|it| it.total.unwrap_or(0.0) == 0.0).filter_map(|it| it.role.vehicles());
+    let zeros = &mut notes.reading.zeros;
+    for Vehicles { class, period, .. } in empty.filter(|it| it.total_of.is_empty()) {
+        zeros.classes.extend(class.as_ref().and_then(|name| file.modes.class(name).ok()));
+        zeros.has_periods |= period.is_some() || class.is_none();
+    }
+    if trips.tables_total() * file.scale.unwrap_or(1.0) == 0.0 {
+        zeros.classes.extend(file.modes.class(class_name).ok().filter(|_| !says.class));
+        zeros.has_periods = true;
+    }
     let total = (trips.tables_total() * 100.0).round() / 100.0;
     notes.reading.lines.extend(match &says.reading {
         Some(reading) => reading.in_words(&name),
@@ -286,7 +325,7 @@ fn add(
         _ if let Some(doubt) = file.doubt => {
             notes.guess(format!("the trips of {name} leave in {period}, {doubt} (--period)"))
         }
-        (None, None) => {
+        _ if given.is_none() => {
             notes.guess(format!("the trips of {name} leave in {period}, since nothing says when (--period)"))
         }
         (Some(_), Some(_)) => {

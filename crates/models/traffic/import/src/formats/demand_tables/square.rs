@@ -36,6 +36,17 @@ pub fn fits(table: &Table) -> bool {
 }
 
 pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
+    // Such a corner heads the rows in some tables, and the columns in others.
+    let corner = table.heading(Some(0));
+    let first = corner.split('_').next().unwrap_or_default();
+    if names("destination").contains(&corner)
+        || ["to", "dest", "destination", "destinations"].contains(&first)
+    {
+        return Err(table.heading_place().error(
+            format!("the corner is `{}`, so the rows may be destinations", table.label(0)),
+            "if each row is an origin, write `origin` there; otherwise transpose the matrix first",
+        ));
+    }
     let columns = (1..table.headings().count()).map(|at| (at, plain_id(table.label(at)).to_owned()));
     let columns = Vec::from_iter(columns.filter(|(_, id)| !id.is_empty()));
     columns.iter().for_each(|&(at, _)| table.take_without_unit(at));

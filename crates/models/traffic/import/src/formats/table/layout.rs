@@ -60,6 +60,8 @@ pub fn is_total(text: &str) -> bool {
 pub struct Rows {
     pub headings: Vec<Heading>,
     pub heading_line: u64,
+    /// The text above the heading, on one line.
+    pub title: String,
     pub separator: u8,
     /// The first heading was added, since the file has none above the ids of a matrix's rows.
     pub lacks_corner: bool,
@@ -113,7 +115,9 @@ impl Rows {
             *end += line.len() as u64;
             Some(*end)
         });
+        let title = lines[..line].iter().flat_map(|line| split(line, separator)).map(|it| it.label);
         Ok(Self {
+            title: Vec::from_iter(title.filter(|text| !text.is_empty())).join(" "),
             key: key_in(&headings).unwrap_or(0),
             has_key: key_in(&headings).is_some(),
             headings,
@@ -178,7 +182,10 @@ impl Rows {
             }
             _ => format!("this row has {fields} fields, and the heading has {headings}"),
         };
-        let fix = "give every row one field for each column, and put text with commas in double quotes";
+        let fix = match fields {
+            1 => "give every row one field for each column, or begin a remark with #",
+            _ => "give every row one field for each column, and put text with commas in double quotes",
+        };
         Err(self.error(problem, fix))
     }
 

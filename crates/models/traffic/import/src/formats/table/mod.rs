@@ -139,6 +139,11 @@ impl Table {
         self.rows.lacks_corner
     }
 
+    /// What stands above the heading.
+    pub(crate) fn title(&self) -> &str {
+        &self.rows.title
+    }
+
     pub fn heading_place(&self) -> Place {
         Place::line(self.source.path(), self.rows.heading_line)
     }
@@ -159,9 +164,31 @@ impl Table {
 
     /// A column for each list of names.
     pub fn required_columns<const N: usize>(&mut self, names: [&[&str]; N]) -> Result<[Column; N]> {
+        self.required_columns_or(names, "")
+    }
+
+    /// The same for columns that may be stated to have these roles, in a file of this name.
+    pub fn required_keys<const N: usize>(
+        &mut self,
+        keys: [(&str, &[&str]); N],
+        file: &str,
+    ) -> Result<[Column; N]> {
+        let lines = keys.iter().zip(1..).map(|((role, _), at)| format!("\"heading {at}\" = \"{role}\""));
+        let lines = Vec::from_iter(lines).join(", ");
+        self.required_columns_or(
+            keys.map(|(_, names)| names),
+            &format!("; or name it in a {file}, as in columns = {{ {lines} }}"),
+        )
+    }
+
+    fn required_columns_or<const N: usize>(
+        &mut self,
+        names: [&[&str]; N],
+        other_fix: &str,
+    ) -> Result<[Column; N]> {
         let (columns, mut errors) = (names.map(|names| self.column(names)), Errors::default());
         for (names, _) in names.iter().zip(columns).filter(|(_, column)| column.is_none()) {
-            let fix = format!("add a column headed {}", names[..names.len().min(4)].join(" or "));
+            let fix = format!("add a column headed {}{other_fix}", names[..names.len().min(4)].join(" or "));
             errors.push(self.heading_place().error(format!("there is no column {}", names[0]), fix));
         }
         errors.finish().and(Ok(columns))

@@ -10,6 +10,24 @@ use super::{Column, Table};
 use crate::options::CapacityPer;
 use crate::problem::{Located, Result};
 use crate::reading::{Name, words_of};
+
+/// A place may be called Thousand Oaks.
+const MULTIPLES: [&str; 13] = [
+    "thousands",
+    "in thousand",
+    "(thousand",
+    "millions",
+    "in million",
+    "(million",
+    "in hundreds",
+    "(hundreds",
+    "(000",
+    "'000",
+    " 000s",
+    "x1000",
+    "x 1000",
+];
+const CAR_UNITS: [&str; 5] = ["pcu", "pcus", "pce", "pces", "pcph"];
 use crate::units::{LengthUnit, SpeedUnit};
 
 const DAY_S: f64 = 86_400.0;
@@ -216,6 +234,48 @@ impl Table {
     /// What stands in its brackets, or in a row below it.
     pub(crate) fn remark(&self, column: usize) -> &str {
         self.rows.headings[column].unit.as_ref().map_or("", |unit| &unit.text)
+    }
+
+    /// Whether its figures are in passenger car units, of which a truck is several.
+    pub fn is_in_car_units(&self, column: usize) -> bool {
+        let unit = self.remark(column);
+        // `PCE 2.0` gives the size of the vehicles that are counted.
+        let gives_a_size =
+            unit.starts_with("pc") && !unit.contains('/') && unit.ends_with(|c: char| c.is_ascii_digit());
+        words_of(unit).iter().any(|word| CAR_UNITS.contains(&word.as_str())) && !gives_a_size
+    }
+
+    /// Whether the title gives them as the unit, which `PCU factors` does not, and the headings leave that to it.
+    pub fn is_titled_in_car_units(&self, column: usize) -> bool {
+        let title = format!(" {} ", self.title().to_lowercase());
+        let gives = |unit: &&str| {
+            [format!(" in {unit}"), format!("({unit})"), format!("{unit}/h")]
+                .iter()
+                .any(|it| title.contains(it))
+                || title.ends_with(&format!(" {unit} "))
+        };
+        let names_them = |at| CAR_UNITS.iter().any(|unit| self.label(at).to_lowercase().contains(unit));
+        CAR_UNITS.iter().any(gives)
+            && !self.label(column).to_lowercase().contains("veh")
+            && !self.remark(column).contains("veh")
+            && !(0..self.rows.headings.len()).any(|at| names_them(at) || self.is_in_car_units(at))
+    }
+
+    /// A title is not read, so it must not be alone in saying what a 1 stands for.
+    pub fn refuse_a_multiple_in_title(&self, fix: &str) -> Result<()> {
+        let title = self.title().to_lowercase().replace("thousand oaks", "");
+        match MULTIPLES.into_iter().find(|words| title.contains(words) && !self.has_a_multiple()) {
+            Some(word) => {
+                Err(self.heading_place().error(format!("the title above the heading says `{word}`"), fix))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether any column's heading says what a 1 stands for.
+    fn has_a_multiple(&self) -> bool {
+        let terms = self.rows.headings.iter().flat_map(|heading| &heading.unit).flat_map(|unit| &unit.terms);
+        terms.into_iter().any(|(term, _)| matches!(term, Term::Multiple(_)))
     }
 
     /// Whether its heading has words in brackets that are no unit.

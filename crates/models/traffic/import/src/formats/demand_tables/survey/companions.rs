@@ -91,6 +91,10 @@ impl Companions {
         self.rates.is_some()
     }
 
+    pub fn has_parties(&self) -> bool {
+        self.parties.is_some() || self.party.is_some()
+    }
+
     /// A joint tour has one row for each trip of its whole party.
     pub fn party(&self, row: &Table) -> Result<f64> {
         match &self.parties {

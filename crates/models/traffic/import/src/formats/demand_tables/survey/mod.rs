@@ -7,6 +7,8 @@ mod listing;
 mod loading;
 mod roles;
 
+use rustc_hash::FxHashMap;
+
 use super::DemandFile;
 use super::departures::Departures;
 use super::figures::{Axis, Figures, NO_LABEL};
@@ -52,14 +54,15 @@ impl<'a> Survey<'a> {
         notes: &mut Notes,
     ) -> Result<Self> {
         let mut columns = reading.columns;
-        let ends = table.required_columns([names("origin"), names("destination")])?;
+        let ends =
+            table.required_keys(["origin", "destination"].map(|key| (key, names(key))), "demand.toml")?;
         let mut departures = Departures::find(table, &ends, file, options);
         let [mode, class, trip] = ["mode", "class", "trip_id"].map(|key| table.column(names(key)));
         let mut axes = Vec::new();
         let sample_rate = table.column(names("sample_rate"));
         let is_of_agents = ["agent_type", "mode_type"].contains(&table.heading(class));
         let headings = table.unique_labels();
-        for name in file.statement.labels.keys() {
+        for name in file.statement.binding(&file.statement.labels, &headings).keys() {
             let at = Some(file.statement.find(name, &headings)?)
                 .filter(|&at| ![mode, class, departures.column].contains(&Some(at)));
             axes.extend(at.and_then(|at| table.take(at)).map(|at| Axis::new(at, Subject::Other)));
@@ -167,6 +170,8 @@ impl<'a> Survey<'a> {
             // Its other columns only describe the trips.
             Vec::from_iter(table.unread_columns()).into_iter().for_each(|at| _ = table.take(at));
         }
+        // By each time as it is written: whether any of its rows has trips.
+        let mut times = FxHashMap::<Box<str>, bool>::default();
         table.each_row(|row| {
             let [origin, destination] = ends.map(|(end, names_nodes)| {
                 let id = row.required_id(end)?;
@@ -209,6 +214,12 @@ impl<'a> Survey<'a> {
                     .count(volume, if self.lists_trips && self.weight.is_some() { volume } else { factor });
                 own.iter_mut().for_each(|(_, figure)| *figure *= factor);
             }
+            if let Some(time) = row.text(self.departures.column).filter(|_| !sure.is_empty()) {
+                match times.get_mut(time) {
+                    Some(has_trips) => *has_trips |= !own.is_empty(),
+                    None => _ = times.insert(time.into(), !own.is_empty()),
+                }
+            }
             others.look_at(row, volume);
             for (axis, name) in self.axes.iter_mut().zip(&mut names) {
                 *name = match axis.subject {
@@ -227,6 +238,8 @@ impl<'a> Survey<'a> {
             Ok(())
         })?;
         table.check_total_rows(&Vec::from_iter(sure.iter().map(|volume| volume.at)))?;
+        notes.reading.zeros.has_periods |=
+            self.departures.are_given() && times.values().any(|has_trips| !has_trips);
         notes.reading.copies = notes.reading.copies.max(self.expansion.copies());
         for volume in self.volumes.iter().filter(|volume| volume.is_tentative && leads[volume.at] < 0) {
             let entry = &mut self.columns[volume.at];
@@ -237,6 +250,12 @@ impl<'a> Survey<'a> {
 
     pub fn is_activitysims(&self) -> bool {
         self.companions.exist
+    }
+
+    /// For ActivitySim's list: whether it has the households' rates, and the persons on each tour.
+    pub fn multipliers(&self) -> Option<[bool; 2]> {
+        let has_rates = self.expansion.is_given() || self.companions.has_rates();
+        self.companions.exist.then_some([has_rates, self.companions.has_parties()])
     }
 
     /// Whether each row is taken for one trip, for want of a column that says otherwise.

@@ -41,7 +41,8 @@ impl Survey<'_> {
                 .map(|axis| is_of_vehicles(axis) && axis.entries.iter().any(|it| is_listed(&it.name))),
         );
         let lists_any = has_listed.contains(&true) || says.modes.iter().any(|mode| is_listed(mode));
-        let stated = statement.place_among(&statement.labels, &table.unique_labels())?;
+        let headings = table.unique_labels();
+        let stated = statement.place_among(&statement.binding(&statement.labels, &headings), &headings)?;
         for (axis, has_listed) in self.axes.iter_mut().zip(has_listed) {
             axis.state(stated[axis.at].as_ref(), statement)?;
             if is_of_vehicles(axis) {

@@ -1,0 +1,264 @@
+//! A project's table is set against the imported one, however that was read. DEMAND_DRAWS=1000 tries more draws.
+
+use std::collections::BTreeMap;
+
+use tidewarp_import::{ImportedTrips, TripChanges};
+use tidewarp_model::hash::mix;
+
+use crate::rig::{Files, Import};
+
+const ZONES: u64 = 7;
+
+type Cells = BTreeMap<[u64; 2], f64>;
+
+/// Each zone lies on a spoke of one hub.
+fn star() -> Files {
+    let nodes = (1..=ZONES).map(|zone| format!("{zone},{},1000\n", 100 * zone));
+    let links = (1..=ZONES).map(|zone| format!("in{zone},{zone},0,1000,4\nout{zone},0,{zone},1000,4\n"));
+    Files::new("gmns")
+        .with("node.csv", format!("node_id,x_coord,y_coord\n0,0,0\n{}", String::from_iter(nodes)))
+        .with(
+            "link.csv",
+            format!("link_id,from_node_id,to_node_id,length,lanes\n{}", String::from_iter(links)),
+        )
+}
+
+fn table(heading: &str, cells: &Cells) -> String {
+    let rows = cells.iter().map(|([from, to], trips)| format!("{from},{to},{trips}\n"));
+    format!("origin,destination,{heading}\n{}", String::from_iter(rows))
+}
+
+fn everywhere(trips: f64) -> Cells {
+    let pairs = (1..=ZONES).flat_map(|from| (1..=ZONES).map(move |to| [from, to]));
+    pairs.filter(|[from, to]| from != to).map(|pair| (pair, trips)).collect()
+}
+
+/// For each pair of zones: the trips that it has, loses and gains.
+fn by_pair(import: &Import, changes: &TripChanges) -> BTreeMap<[u64; 2], [f64; 3]> {
+    let (trips, labels) = (ImportedTrips::of(&import.scenario("")).unwrap(), import.labels());
+    let (positions, mut counts) = (trips.positions(), BTreeMap::<_, [f64; 3]>::new());
+    let mut count = |ends: [u32; 2], kind: usize, trips: u32| {
+        let pair = ends.map(|end| labels.intersections[end as usize].id.parse().unwrap());
+        counts.entry(pair).or_default()[kind] += f64::from(trips);
+    };
+    trips.all.iter().for_each(|it| count([it.origin, it.destination], 0, 1));
+    let dropped = changes.dropped.iter().map(|it| &trips.all[positions[it.trip as usize] as usize]);
+    dropped.for_each(|it| count([it.origin, it.destination], 1, 1));
+    changes.added.iter().for_each(|it| count([it.origin, it.destination], 2, it.trips));
+    counts
+}
+
+fn totals(changes: &TripChanges) -> [u32; 2] {
+    [changes.dropped.len() as u32, changes.added.iter().map(|it| it.trips).sum()]
+}
+
+#[test]
+fn only_the_cells_that_differ_change_their_trips_however_the_imported_table_was_read() {
+    for seed in 0..std::env::var("DEMAND_DRAWS").map_or(24, |draws| draws.parse().unwrap()) {
+        let mut draws = (0..).map(|number| mix(mix(seed) ^ number));
+        let mut draw = |below: u64| draws.next().unwrap() % below;
+        let (mut before, most) = (everywhere(0.0), [300, 3000][draw(2) as usize]);
+        before.values_mut().for_each(|trips| *trips = draw(most) as f64 / 100.0);
+        let mut after = before.clone();
+        for trips in after.values_mut() {
+            *trips =
+                [*trips, *trips, 0.0, *trips * 0.7, *trips + draw(most) as f64 / 100.0][draw(5) as usize];
+        }
+
+        let (mut keys, mut options, mut scale, mut heading) = (String::new(), Vec::new(), 1.0, "trips");
+        let [listed, optional, persons] = [(); 3].map(|()| 1.0 + draw(100) as f64 / 1000.0);
+        match draw(3) {
+            0 => keys += "period = '06:30-08:30'\n",
+            1 => options.push("--period=06:00-09:00".into()),
+            _ => {}
+        }
+        match draw(3) {
+            0 => keys += "profile = [1, 3, 2]\n",
+            1 => options.push("--profile=0,2,5,1".into()),
+            _ => {}
+        }
+        if draw(2) == 0 {
+            (keys, scale) = (keys + &format!("scale = {listed}\n"), scale * listed);
+        }
+        if draw(2) == 0 {
+            options.push(format!("--demand-scale={optional}"));
+            scale *= optional;
+        }
+        if draw(2) == 0 {
+            keys += &format!("[table.columns]\nfolk = {{ persons_per_vehicle = {persons} }}\n");
+            (scale, heading) = (scale / persons, "folk");
+        }
+        let import = star()
+            .with("demand.toml", format!("[[table]]\nfile = 'base.csv'\n{keys}"))
+            .with("base.csv", table(heading, &before))
+            .with("own/trips.csv", table(heading, &after))
+            .with("own/terse.toml", "[[table]]\nfile = 'trips.csv'\n")
+            .with("own/full.toml", format!("[[table]]\nfile = 'trips.csv'\n{keys}"))
+            .import(&Vec::from_iter(options.iter().map(String::as_str)));
+
+        for same in ["base.csv", "demand.toml"] {
+            assert_eq!(totals(&import.other_demand(same, None).unwrap()), [0, 0], "{seed}: {same}");
+        }
+        for own in ["own/trips.csv", "own/terse.toml", "own/full.toml"] {
+            let counts = by_pair(&import, &import.other_demand(own, None).unwrap());
+            let mut errors = [0.0; 2];
+            for (pair, (&before, &after)) in before.keys().zip(before.values().zip(after.values())) {
+                let [had, lost, gained] = counts.get(pair).copied().unwrap_or_default();
+                let due = [had * (1.0 - after / before).max(0.0), scale * (after - before).max(0.0)];
+                for (error, (found, due)) in errors.iter_mut().zip([lost, gained].into_iter().zip(due)) {
+                    assert!((found - due).abs() < 1.0, "{seed}: {own}, {pair:?}: {found} for {due}");
+                    *error += found - due;
+                }
+            }
+            assert!(errors.iter().all(|error| error.abs() < 0.51), "{seed}: {own}: {errors:?}");
+        }
+    }
+}
+
+#[test]
+fn new_trips_follow_the_profile_and_another_profile_moves_trips_in_time() {
+    let list = |keys: &str| format!("[[table]]\nfile = 'base.csv'\n{keys}\n");
+    let import = star()
+        .with("base.csv", table("trips", &everywhere(20.0)))
+        .with("more.csv", table("trips", &everywhere(21.0)))
+        .with("demand.toml", list("profile = [1, 3]"))
+        .with("finer.toml", list("profile = [1, 1, 3, 3]"))
+        .with("coarser.toml", list("profile = [1]"))
+        .with("earlier.toml", list("profile = [1, 1]"))
+        .import(&[]);
+    let early = |changes: &TripChanges| {
+        changes.added.iter().filter(|it| it.period[0] == 7 * 3_600_000).map(|it| it.trips).sum::<u32>()
+    };
+    let [more, finer, coarser, earlier] = ["more.csv", "finer.toml", "coarser.toml", "earlier.toml"]
+        .map(|name| import.other_demand(name, None).unwrap());
+    assert!(totals(&more) == [0, 42] && (8..=13).contains(&early(&more)), "{}", early(&more));
+    assert_eq!([totals(&finer), totals(&coarser)], [[0, 0]; 2]);
+    assert!(matches!(totals(&earlier), [208..=212, 210]) && early(&earlier) == 210);
+}
+
+#[test]
+fn what_the_imported_tables_do_not_settle_is_refused() {
+    let entry = |file: &str, keys: &str| format!("[[table]]\nfile = '{file}'\n{keys}\n");
+    let (few, more) = (table("trips", &everywhere(10.0)), table("trips", &everywhere(11.0)));
+    let files = || star().with("a.csv", &few).with("b.csv", &few).with("x.csv", &more).with("y.csv", &few);
+    let listed = |keys: [&str; 2], own: [&str; 2]| {
+        let files = files()
+            .with("demand.toml", entry("a.csv", keys[0]) + &entry("b.csv", keys[1]))
+            .with("own.toml", entry("x.csv", own[0]) + &entry("y.csv", own[1]));
+        let import = files.import(&[]);
+        assert!(import.other_demand("x.csv", None).err().unwrap().contains("file = \"b.csv\""));
+        import.other_demand("own.toml", None).map(|changes| totals(&changes))
+    };
+    let (classes, periods) =
+        (["class = 'car'", "class = 'truck'"], ["period = '07:00-08:00'", "period = '08:00-09:00'"]);
+    for (keys, open) in [(["scale = 2", ""], "scale"), (classes, "class"), (periods, "period")] {
+        assert!(listed(keys, ["", ""]).unwrap_err().contains(&format!("`{open}`")), "{open}");
+    }
+    assert_eq!(listed(["scale = 2", ""], ["scale = 2", "scale = 1"]), Ok([0, 84]));
+    assert_eq!(listed(["class = 'car'\nscale = 2", "class = 'truck'"], classes), Ok([0, 84]));
+    assert_eq!(listed(["scale = 3\nperiod = '07:00-08:00'", periods[1]], periods), Ok([0, 126]));
+
+    let import = files()
+        .with("folk.csv", table("folk", &everywhere(10.0)))
+        .with("demand.toml", entry("folk.csv", "[table.columns]\nfolk = { persons_per_vehicle = 1.05 }"))
+        .import(&[]);
+    assert!(import.other_demand("x.csv", None).err().unwrap().contains("has no `folk`"));
+}
+
+#[test]
+fn without_its_own_tables_an_import_needs_a_base_whose_reading_then_stands() {
+    let files = star()
+        .with("base.csv", table("trips", &everywhere(10.0)))
+        .with("own.csv", table("trips", &everywhere(12.5)))
+        .with("demand.toml", "[[table]]\nfile = 'base.csv'\nscale = 0.8\n");
+    let (import, other) = (files.import(&[]), files.import(&["--demand-scale=1.1"]));
+    let saved = std::fs::read(import.path("out/demand.bin")).unwrap();
+    let others = std::fs::read(other.path("out/demand.bin")).unwrap();
+    for bytes in [&others[..], &saved[..saved.len() - 1], &[]] {
+        std::fs::write(import.path("out/demand.bin"), bytes).unwrap();
+        assert!(import.other_demand("own.csv", None).err().unwrap().contains("--base-demand"));
+        for base in ["base.csv", "demand.toml"] {
+            assert_eq!(totals(&import.other_demand("own.csv", Some(base)).unwrap()), [0, 84]);
+        }
+    }
+}
+
+#[test]
+fn a_list_of_trips_needs_the_households_and_tours_that_the_imported_one_had() {
+    let rows = (1..=40).map(|id| format!("{id},{id},1,{},7,7,SHARED2FREE\n", 1 + id % 2));
+    let trips = format!(
+        "trip_id,tour_id,household_id,origin,destination,depart,trip_mode\n{}",
+        String::from_iter(rows)
+    );
+    let tours = format!(
+        "tour_id,number_of_participants\n{}",
+        String::from_iter((1..=40).map(|id| format!("{id},{}\n", 1 + id / 39)))
+    );
+    let households = "household_id,sample_rate\n1,0.95\n";
+    let mut files = star().with("demand.toml", "[[table]]\nfile = 'all/final_trips.csv'\n");
+    for (folder, has_households, has_tours) in [("all", true, true), ("a", false, true), ("b", true, false)] {
+        let tables = [
+            ("trips", &*trips, true),
+            ("households", households, has_households),
+            ("tours", &*tours, has_tours),
+        ];
+        for (name, text, _) in tables.into_iter().filter(|it| it.2) {
+            files = files.with(&format!("{folder}/final_{name}.csv"), text);
+        }
+    }
+    let import = files.import(&[]);
+    assert_eq!(totals(&import.other_demand("all/final_trips.csv", None).unwrap()), [0, 0]);
+    for (name, lacking) in
+        [("a/final_trips.csv", "sample_rate"), ("b/final_trips.csv", "number_of_participants")]
+    {
+        assert!(import.other_demand(name, None).err().unwrap().contains(lacking));
+    }
+}
+
+#[test]
+fn no_imported_table_is_dropped_for_being_left_out_of_a_list() {
+    let entry = |file: &str, keys: &str| format!("[[table]]\nfile = '{file}.csv'\n{keys}\n");
+    let hours = ["period = '07:00-08:00'", "period = '08:00-09:00'", "period = '09:00-10:00'"];
+    for keys in [hours, [""; 3], ["class = 'car'", "class = 'truck'", "class = 'van'"]] {
+        let [first, second, third] = [0, 1, 2].map(|at| entry(["a", "b", "c"][at], keys[at]));
+        let files = ["a", "b", "c", "x"]
+            .into_iter()
+            .fold(star(), |files, name| files.with(&format!("{name}.csv"), table("trips", &everywhere(2.0))));
+        let import = files
+            .with("demand.toml", format!("{first}{second}{third}"))
+            .with("gap.toml", format!("{first}{third}"))
+            .with("renamed.toml", entry("x", keys[0]) + &third)
+            .with("ended.toml", format!("{first}{second}{third}scale = 0\n"))
+            .import(&[]);
+        for own in ["gap.toml", "renamed.toml"] {
+            assert!(import.other_demand(own, None).err().unwrap().contains("list them all"), "{keys:?}");
+        }
+        assert_eq!(totals(&import.other_demand("ended.toml", None).unwrap()), [84, 0], "{keys:?}");
+    }
+}
+
+#[test]
+fn zeros_end_their_trips_and_what_a_table_does_not_name_stays() {
+    for [all, zeros, part] in [
+        ["car,truck\n1,2,90,10", "car,truck\n1,2,90,0", "car\n1,2,90"],
+        ["07:00-08:00,08:00-09:00\n1,2,90,10", "07:00-08:00,08:00-09:00\n1,2,90,0", "07:00-08:00\n1,2,90"],
+        [
+            "class,trips\n1,2,car,90\n1,2,truck,10",
+            "class,trips\n1,2,car,90\n1,2,truck,0",
+            "class,trips\n1,2,car,90",
+        ],
+        [
+            "period,trips\n1,2,0700_0800,90\n1,2,0800_0900,10",
+            "period,trips\n1,2,0700_0800,90\n1,2,0800_0900,0",
+            "period,trips\n1,2,0700_0800,90",
+        ],
+    ] {
+        let files = [("demand.csv", all), ("zeros.csv", zeros), ("part.csv", part)];
+        let import = files
+            .into_iter()
+            .fold(star(), |files, (name, rest)| files.with(name, format!("o,d,{rest}\n")))
+            .import(&[]);
+        let found = ["zeros.csv", "part.csv"].map(|name| totals(&import.other_demand(name, None).unwrap()));
+        assert_eq!(found, [[10, 0], [0, 0]], "{all}");
+    }
+}
