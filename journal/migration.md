@@ -74,6 +74,7 @@ A tenth of the tiles is 8 for each machine of two cores: 6 ms of both, and 0.55 
 
 Events do not name their senders, and to record that would tax every event for the few that move. But the history keeps the sum of the fingerprints that each event sent, for the audit.
 Where it sent just one, that sum is its fingerprint, and a small table finds the pair. Pending events are named in the same way. A replay that went otherwise would fail the next audit.
+That was wrong, since two events can share a fingerprint. [They are now compared by their bytes](audit-hash.md).
 
 Replay runs handlers while a tile is decoded, and the fuzzer soon made one panic. So a moving tile carries a checksum, which is checked first.
 

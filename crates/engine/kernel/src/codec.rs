@@ -1,6 +1,7 @@
 //! Plain values to bytes and back, for tiles that are saved or moved. Both ends run the same program.
 
 use bytemuck::Pod;
+use tidewarp_model::Envelope;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compression::{Compressor, decompress_into};
@@ -98,6 +99,12 @@ impl<'a> Reader<'a> {
     pub fn fill<T: Pod>(&mut self, values: &mut [T]) -> Result<(), Garbled> {
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(values);
         self.take(bytes.len()).map(|read| bytes.copy_from_slice(read))
+    }
+
+    /// A list of events where it lies, since they need no alignment.
+    pub fn events<E: Pod>(&mut self) -> Result<&'a [Envelope<E>], Garbled> {
+        let count = self.count()? as usize;
+        self.take(count * size_of::<Envelope<E>>()).map(bytemuck::cast_slice)
     }
 
     pub fn list<T: Pod>(&mut self) -> Result<Vec<T>, Garbled> {

@@ -19,9 +19,9 @@ pub struct CutSums {
     pub events: u64,
     /// The fingerprints of the committed events.
     pub event_digest: u64,
-    /// The fingerprints of the first events, and of all that committed events sent.
-    pub sent: u64,
-    /// The fingerprints of the events sent before the cut and due at or after it.
+    /// The audit hashes of the first events and of all that committed events sent, less those of the committed events.
+    pub owed: u64,
+    /// The audit hashes of the events sent before the cut and due at or after it.
     pub pending: u64,
     /// Of the rows that committed events have emitted since the last cut. Only the sum over all workers has that meaning,
     /// since a tile takes its rows along when it moves.
@@ -34,7 +34,7 @@ pub struct CutSums {
 impl CutSums {
     /// Over all tiles, whatever was sent has either committed or is pending, once.
     pub fn pass_audit(&self) -> bool {
-        self.sent == self.event_digest.wrapping_add(self.pending)
+        self.owed == self.pending
     }
 }
 
@@ -42,7 +42,7 @@ impl AddAssign for CutSums {
     fn add_assign(&mut self, other: Self) {
         self.events = self.events.wrapping_add(other.events);
         self.event_digest = self.event_digest.wrapping_add(other.event_digest);
-        self.sent = self.sent.wrapping_add(other.sent);
+        self.owed = self.owed.wrapping_add(other.owed);
         self.pending = self.pending.wrapping_add(other.pending);
         self.row_bytes = self.row_bytes.wrapping_add(other.row_bytes);
         self.totals.resize(self.totals.len().max(other.totals.len()), 0);

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::hash::event_fingerprint;
+use crate::hash::{audit_hash, event_fingerprint};
 use crate::{LpId, Time};
 
 const ANTI: u32 = 0;
@@ -48,7 +48,13 @@ impl<E: Pod + Ord> Envelope<E> {
         if align_of::<E>() == 1 { take(bytemuck::from_bytes(bytes)) } else { take(&{ self.payload }) }
     }
 
-    /// The same for an event and its anti-message.
+    /// What it adds to the audit's sums. The same for an event and its anti-message.
+    #[inline(always)]
+    pub fn audit_hash(&self) -> u64 {
+        audit_hash(self.time, self.sent, self.lp, &{ self.payload })
+    }
+
+    /// What it adds to the event digest.
     #[inline]
     pub fn fingerprint(&self) -> u64 {
         event_fingerprint(self.time, self.sent, self.lp, &{ self.payload })

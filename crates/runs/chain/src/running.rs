@@ -164,7 +164,10 @@ impl<'a> Chain<'a> {
             self.with_what_agents_lack(scenario, inputs)?
         };
         self.most_bytes_sent = self.most_bytes_sent.max(scenario.bytes() as u64);
-        let model = self.models.build(&scenario)?;
+        let mut model = self.models.build(&scenario)?;
+        if self.request.engine.job().is_some() || self.record.is_small {
+            model.allow_shortcuts();
+        }
         self.begin_work()?;
         let venue = if stays_here { Venue::Here } else { self.venue(name, &scenario)? };
         let scratch = match venue {

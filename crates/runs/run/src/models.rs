@@ -215,6 +215,7 @@ fn has_tables(summary: &Summary, spec: &ModelSpec) -> bool {
 pub trait AnyModel: Send + Sync {
     fn spec(&self) -> ModelSpec;
     fn expected_events(&self) -> Option<u64>;
+    fn allow_shortcuts(&mut self);
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault>;
     fn start_lock_step(&self) -> Result<Box<dyn Sequential + '_>, Fault>;
     fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation>;
@@ -229,6 +230,10 @@ impl<M: Model> AnyModel for M {
         Model::expected_events(self)
     }
 
+    fn allow_shortcuts(&mut self) {
+        Model::allow_shortcuts(self);
+    }
+
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault> {
         Ok(Box::new(Oracle::new(self)?))
     }
@@ -237,7 +242,8 @@ impl<M: Model> AnyModel for M {
         Ok(Box::new(LockStep::new(self)?))
     }
 
-    fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation> {
+    fn into_simulation(mut self: Box<Self>) -> Arc<dyn Simulation> {
+        Model::allow_shortcuts(&mut *self);
         Arc::new(*self)
     }
 }

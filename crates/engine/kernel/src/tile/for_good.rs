@@ -152,7 +152,7 @@ impl<M: Model> Tile<M> {
             backlog.portions.clear();
             self.faults.add(Fault { time, lp, reason });
         }
-        self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint());
+        self.sums.add_executed(&event);
         self.sums.events += 1;
         stint.spend(self.lps.queue_sums.bytes.saturating_sub(queue_bytes));
         activity.executed += 1;
@@ -201,8 +201,7 @@ impl<M: Model> Tile<M> {
         outgoing: &mut Vec<Envelope<M::Event>>,
         stint: &mut Stint,
     ) {
-        let fingerprints = events.iter().map(Envelope::fingerprint);
-        self.sums.sent_fingerprints = fingerprints.fold(self.sums.sent_fingerprints, u64::wrapping_add);
+        events.iter().for_each(|event| self.sums.add_sent(event.audit_hash()));
         self.dispatch(events, outgoing);
         stint.count_events(1, events.len() * Pending::<M::Event>::EVENT_BYTES);
     }

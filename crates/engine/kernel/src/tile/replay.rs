@@ -2,15 +2,16 @@
 //! executed since, and its new owner runs those again. What they send and emit is dropped, since that has been done once.
 //!
 //! Most events were sent by an earlier one in the script, so the script need only say by which. An event does not name its
-//! sender. But one that was all that its sender sent has the fingerprint that the history keeps as that sender's sum.
+//! sender. So the old owner runs them again too, and names a sender only if the first event that it sent has the very same bytes.
 
-use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Envelope, Model, Time};
+use bytemuck::{Pod, Zeroable, bytes_of};
+use tidewarp_model::{Effects, Envelope, Journal, Model, ModelSpec, Phase, Time};
 
 use super::{Scratch, Tile};
 use crate::agenda::Place;
 use crate::codec::{Garbled, Reader, Writer};
-use crate::history::Done;
+use crate::history::Entry;
+use crate::lps::Lps;
 
 /// In place of the distance back to an event's sender. The event itself follows.
 const WHOLE: u32 = 0;
@@ -22,29 +23,65 @@ const PLACES_FOR_A_SENDER: usize = 4;
 /// An executed event.
 pub struct Line<'a, E> {
     event: &'a Envelope<E>,
-    pub fingerprint: u64,
-    sent_sum: u64,
+    /// An anti-message if it sent none.
+    first_sent: Envelope<E>,
 }
 
-impl<'a, E: Pod + Ord> Line<'a, E> {
-    pub fn of<S: Pod>(done: &'a Done<E, S>) -> Self {
-        Self { event: done.event(), fingerprint: done.event().fingerprint(), sent_sum: done.sent_sum }
+/// Runs the events of a tile that is leaving once more, to see what they sent.
+pub struct Rehearsal<'a, M: Model> {
+    model: &'a M,
+    effects: Effects<M>,
+    journal: Journal<M>,
+}
+
+impl<'a, M: Model> Rehearsal<'a, M> {
+    pub fn new(model: &'a M, spec: &ModelSpec) -> Self {
+        Self { model, effects: Effects::new(spec), journal: Journal::default() }
     }
+
+    /// The event's LP must be as it was before the event, and is left so.
+    pub(super) fn line<'b>(
+        &mut self,
+        done: &'b Entry<M>,
+        lps: &mut Lps<M>,
+        constants: &M::TileConstants,
+    ) -> Line<'b, M::Event> {
+        let (Self { model, effects, journal }, Envelope { time, lp, payload, .. }) = (self, done.event);
+        lps.memory(lp, constants).run(Phase::Event, time, journal, effects, |lp| model.handle(lp, &payload));
+        lps.restore(lp, done.state_before, journal.all());
+        journal.clear();
+        Line { event: done.event(), first_sent: drop_effects(effects, 0) }
+    }
+}
+
+/// Forgets what a call has done, and gives the first event that it sent after the `listed` ones, or else an anti-message.
+#[inline]
+fn drop_effects<M: Model>(effects: &mut Effects<M>, listed: usize) -> Envelope<M::Event> {
+    if std::mem::take(&mut effects.row_bytes) > 0 {
+        effects.rows.iter_mut().for_each(Vec::clear);
+    }
+    effects.fault = None;
+    let first = effects.sent.get(listed).copied().unwrap_or_else(|| Envelope::zeroed().anti());
+    effects.sent.clear();
+    first
 }
 
 /// Writes the executed events, the oldest first, and then the pending ones.
 pub fn encode_script<E: Pod + Ord>(script: &[Line<E>], pending: &[Envelope<E>], writer: &mut Writer) {
     let mut senders = vec![0_u32; (PLACES_FOR_A_SENDER * script.len()).next_power_of_two()];
     let mask = senders.len() - 1;
+    let place = |event: &Envelope<E>| event.audit_hash() as usize & mask;
     writer.count(script.len());
     writer.count(pending.len());
     // A flood of pending events must not have the buffer double.
     writer.reserve(
         script.len() * size_of::<u32>() + pending.len() * (size_of::<Envelope<E>>() + MOST_FRAMING_BYTES),
     );
-    let mut write = |event: &Envelope<E>, fingerprint: u64, earlier: &[Line<E>], senders: &[u32]| {
-        let sender = senders[fingerprint as usize & mask] as usize;
-        if !event.is_anti() && earlier.get(sender).is_some_and(|it| it.sent_sum == fingerprint) {
+    let mut write = |event: &Envelope<E>, earlier: &[Line<E>], senders: &[u32]| {
+        let sender = senders[place(event)] as usize;
+        if !event.is_anti()
+            && earlier.get(sender).is_some_and(|it| bytes_of(&it.first_sent) == bytes_of(event))
+        {
             writer.count(earlier.len() - sender);
         } else {
             writer.value(&WHOLE);
@@ -54,10 +91,10 @@ pub fn encode_script<E: Pod + Ord>(script: &[Line<E>], pending: &[Envelope<E>], 
         }
     };
     for (index, line) in script.iter().enumerate() {
-        write(line.event, line.fingerprint, &script[..index], &senders);
-        senders[line.sent_sum as usize & mask] = index as u32;
+        write(line.event, &script[..index], &senders);
+        senders[place(&line.first_sent)] = index as u32;
     }
-    pending.iter().for_each(|event| write(event, event.fingerprint(), script, &senders));
+    pending.iter().for_each(|event| write(event, script, &senders));
 }
 
 /// `sent` has the first event that each one in the script has sent, or else an anti-message.
@@ -118,12 +155,6 @@ impl<M: Model> Tile<M> {
         );
         self.sums.events += executed as u64;
         history.advance(executed);
-        if std::mem::take(&mut effects.row_bytes) > 0 {
-            effects.rows.iter_mut().for_each(Vec::clear);
-        }
-        effects.fault = None;
-        let first = effects.sent.get(1).copied().unwrap_or_else(|| Envelope::zeroed().anti());
-        effects.sent.clear();
-        Ok(first)
+        Ok(drop_effects(effects, 1))
     }
 }

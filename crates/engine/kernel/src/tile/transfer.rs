@@ -3,8 +3,9 @@
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Envelope, Model, ModelSpec, TileId, Time};
 
-use super::replay::{Line, encode_script};
-use super::{Scratch, Sums, Tile};
+use super::replay::{Rehearsal, encode_script};
+use super::sums::{Sums, signed};
+use super::{Scratch, Tile};
 use crate::Clock;
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
@@ -48,17 +49,16 @@ impl<M: Model> Tile<M> {
         spec: &ModelSpec,
         cut: &mut Cut,
     ) {
-        let signed = |event: &Envelope<M::Event>| match event.is_anti() {
-            // Nothing may be overdue. It shows that GVT was wrong or an event was lost, and must fail the audit.
-            _ if event.time < time.min(spec.end) => mix(event.fingerprint()),
-            true => event.fingerprint().wrapping_neg(),
-            false => event.fingerprint(),
+        // Nothing may be overdue. It shows that GVT was wrong or an event was lost, and must fail the audit.
+        let hash = |event: &Envelope<M::Event>| match event.time < time.min(spec.end) {
+            true => mix(event.audit_hash()),
+            false => signed(event, event.audit_hash()),
         };
         cut.sums += CutSums {
             events: sums.events,
-            event_digest: sums.event_fingerprints,
-            sent: sums.sent_fingerprints,
-            pending: events.iter().map(signed).fold(0, u64::wrapping_add),
+            event_digest: sums.event_digest,
+            owed: sums.owed,
+            pending: events.iter().map(hash).fold(0, u64::wrapping_add),
             row_bytes: 0,
             totals: Vec::new(),
             fault: self.faults.first_before(time),
@@ -102,7 +102,7 @@ impl<M: Model> Tile<M> {
         let mut past = Past { lps: self.lps.snapshot(), events, sums: self.sums };
         late.walk_back(self.id, |done, changes| {
             past.lps.restore(done.event.lp, done.state_before, changes);
-            past.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
+            past.sums.take_back(done);
             if done.event.sent < time {
                 past.events.push(done.event);
             }
@@ -112,17 +112,22 @@ impl<M: Model> Tile<M> {
     }
 
     /// Everything but the constants, which the new owner builds for itself, and the history before GVT.
-    pub fn encode(mut self, late: &LateWork<M>, effort: Effort, writer: &mut Writer) -> Vec<u8> {
+    pub fn encode(
+        mut self,
+        late: &LateWork<M>,
+        effort: Effort,
+        rehearsal: &mut Rehearsal<M>,
+        writer: &mut Writer,
+    ) -> Vec<u8> {
         let (ns_per_event, pending) = (effort.ns_per_event(), self.pending.take_all());
         let (mut copied, mut script) = (Vec::new(), Vec::new());
         late.walk_back(self.id, |done, changes| {
             if !effort.is_cheap_to_repeat() {
                 return copied.push((done, changes));
             }
-            let line = Line::of(done);
             self.lps.restore(done.event.lp, done.state_before, changes);
-            self.sums.take_back(line.fingerprint, done.sent_sum);
-            script.push(line);
+            self.sums.take_back(done);
+            script.push(rehearsal.line(done, &mut self.lps, &self.constants));
         });
         copied.reverse();
         script.reverse();
@@ -157,11 +162,11 @@ impl<M: Model> Tile<M> {
         let reader = &mut Reader::open(bytes, &mut buffer)?;
         let id = reader.value().ok().filter(|&id| id < scratch.spec.tiles()).ok_or(Garbled)?;
         let mut tile = Self::blank(id, scratch, clock);
-        tile.sums = reader.value()?;
+        let sums: Sums = reader.value()?;
         tile.lps.decode(reader)?;
-        for _ in 0..reader.count()? {
-            tile.take_pending(&reader.value()?)?;
-        }
+        let events = reader.events()?;
+        tile.sums = sums.read(events);
+        events.iter().try_for_each(|event| tile.take_pending(event))?;
         if reader.value::<u8>()? == LIVE {
             // Its script is about to be run, and the model's handlers trust what they are given.
             reader.check_seal()?;
@@ -225,7 +230,7 @@ fn encode_core<M: Model>(
     writer: &mut Writer,
 ) {
     writer.value(&id);
-    writer.value(sums);
+    writer.value(&sums.written(events));
     lps.encode(writer);
     writer.list(events);
 }

@@ -1,11 +1,13 @@
 //! Several kernels under a hostile scheduler must agree with the sequential engine: any order of sweeps and
 //! deliveries, work broken off anywhere, tiles moved with their history, retreats, and restarts from cuts.
 
+mod lookalikes;
 mod tangle;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use lookalikes::Lookalikes;
 use tangle::Tangle;
 use tidewarp_kernel::{Activity, Allowance, Batch, CutSums, Kernel, Released, Simulation, Sweep};
 use tidewarp_model::hash::mix;
@@ -123,7 +125,8 @@ impl Rig {
             self.activity.anti_messages += activity.anti_messages;
             self.activity.forwarded_messages += activity.forwarded_messages;
         }
-        assert!(sums.pass_audit() && sums.fault.is_none(), "at {time}: {sums:?}");
+        assert!(sums.pass_audit(), "AUDIT FAILED at {time}: {sums:?}");
+        assert_eq!(sums.fault, None);
         if time < self.spec.end && self.draw(2) == 0 {
             self.start_afresh();
             for (tile, bytes) in tiles {
@@ -206,6 +209,34 @@ fn floods_in_a_step_and_in_a_tick() {
 #[test]
 fn many_ties_in_one_lp() {
     model_agrees(Arc::new(Tangle { lps: 8, tiles: 4, run: 1, tokens: 150, grain: 25, end: 500 }), 4);
+}
+
+#[test]
+fn lookalike_events_stay_apart() {
+    for seed in 0..6 {
+        model_agrees(Arc::new(Lookalikes::<1>::draw(seed)), 1);
+        model_agrees(Arc::new(Lookalikes::<2>::draw(seed)), 2);
+        model_agrees(Arc::new(Lookalikes::<3>::draw(seed)), 2);
+        model_agrees(Arc::new(Lookalikes::<6>::draw(seed)), 2);
+    }
+}
+
+#[test]
+fn the_audit_goes_on_through_a_checkpoint() {
+    let (model, clock) = (Arc::new(Tangle::USUAL), &mut Duration::default);
+    let tiles = Tangle::USUAL.tiles;
+    let mut kernel = model.clone().kernel(0, vec![0; tiles as usize]);
+    (0..tiles).for_each(|tile| kernel.create(tile, clock));
+    let [early, late] = [500, 1000].map(|time| {
+        kernel.sweep(Sweep::up_to(time, 100), Allowance::UNLIMITED, clock);
+        kernel.cut(time, clock).tiles
+    });
+    // A tile of the later cut has nothing overdue at the earlier one. So only the saved sums can show it up.
+    for (first, is_whole) in [(&early[0], true), (&late[0], false)] {
+        let mut kernel = model.clone().kernel(0, vec![0; tiles as usize]);
+        early[1..].iter().chain([first]).for_each(|(_, tile)| kernel.adopt(tile, clock).unwrap());
+        assert_eq!(kernel.cut(500, clock).sums.pass_audit(), is_whole);
+    }
 }
 
 #[test]

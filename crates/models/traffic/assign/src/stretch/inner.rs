@@ -18,15 +18,18 @@ use crate::{Admission, ChoosingLoading, FinishedRun, Reader, Replanning, Runner,
 /// Each of its runs has its name for an id.
 pub struct InnerRunner<N> {
     store: Arc<Store>,
+    /// Otherwise every run is on the sequential engine, and no tile is dormant.
+    takes_shortcuts: bool,
     /// The intersections at which a loading may do anything before a vehicle has come. `None` for all.
     starters: Option<FixedBitSet>,
     network: PhantomData<N>,
 }
 
 impl<N: BaseNetwork> InnerRunner<N> {
-    pub fn new(store: Arc<Store>, roads: &Roads<N>) -> Self {
+    pub fn new(store: Arc<Store>, roads: &Roads<N>, takes_shortcuts: bool) -> Self {
         // Rules change by the clock, wherever they are.
-        let starters = roads.region.as_ref().filter(|_| roads.rulebook().is_none()).map(|region| {
+        let region = roads.region.as_ref().filter(|_| takes_shortcuts && roads.rulebook().is_none());
+        let starters = region.map(|region| {
             let mut starters = FixedBitSet::with_capacity(roads.intersections() as usize);
             region
                 .cordon
@@ -38,7 +41,7 @@ impl<N: BaseNetwork> InnerRunner<N> {
             }
             starters
         });
-        Self { store, starters, network: PhantomData }
+        Self { store, takes_shortcuts, starters, network: PhantomData }
     }
 
     fn is_dormant(&self, lps: &LpSet) -> bool {
@@ -55,6 +58,9 @@ impl<N: BaseNetwork> InnerRunner<N> {
     }
 
     fn load(&self, name: &str, scenario: &Scenario) -> Result<FinishedRun> {
+        if !self.takes_shortcuts {
+            return self.plan::<ChoosingLoading<N>>(name, scenario, false);
+        }
         let model = ChoosingLoading::<N>::from_scenario(scenario)?;
         Ok(self.keep(name, model.spec(), on_kernel::run(model, |lps| self.is_dormant(lps))?))
     }

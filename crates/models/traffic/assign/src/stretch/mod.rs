@@ -2,6 +2,7 @@
 //!
 //! Its inner runs are those that the search would otherwise submit, and give the same rows. They share one graph and one copy
 //! of the replayed delays, pass their tables on in memory, and lay out only the tiles that the region's trips come to.
+//! That shortcut, and the kernel, are left out under `verify` and `--sequential`.
 
 mod bytes_table;
 mod inner;
@@ -56,6 +57,7 @@ pub struct Stretch<N> {
     stride: Stride,
     /// The stretch before it.
     after: Option<EarlierRun>,
+    takes_shortcuts: bool,
     /// Whichever tile is built first does the work. It follows from the inputs alone, so it is no state.
     done: OnceLock<Result<Done, String>>,
 }
@@ -91,7 +93,14 @@ impl<N: BaseNetwork> Model for Stretch<N> {
             let (search, stride): (Equilibrium, _) =
                 serde_json::from_str(&keys.get("order").text()?).map_err(|error| keys.error(error))?;
             let after = keys.get("after").optional().map(|name| name.earlier_run()).transpose()?;
-            Ok(Self { roads, search: search.of_scenario(own), stride, after, done: OnceLock::new() })
+            Ok(Self {
+                roads,
+                search: search.of_scenario(own),
+                stride,
+                after,
+                takes_shortcuts: false,
+                done: OnceLock::new(),
+            })
         })
     }
 
@@ -99,6 +108,10 @@ impl<N: BaseNetwork> Model for Stretch<N> {
         let mut spec = planning_spec(self.roads.intersections(), 1);
         spec.tables.extend([KEPT, ACCOUNT].map(bytes_table));
         spec
+    }
+
+    fn allow_shortcuts(&mut self) {
+        self.takes_shortcuts = true;
     }
 
     fn constants(&self, _: &LpSet) {
@@ -139,7 +152,8 @@ impl<N: BaseNetwork> Stretch<N> {
             let runs: Vec<(String, Tables)> = postcard::from_bytes(&read_bytes(before, KEPT))?;
             runs.into_iter().for_each(|(run, tables)| store.add(run, tables));
         }
-        let (mut search, mut runner) = (self.search.clone(), InnerRunner::new(store.clone(), &self.roads));
+        let mut search = self.search.clone();
+        let mut runner = InnerRunner::new(store.clone(), &self.roads, self.takes_shortcuts);
         let account = search.see_to(&mut runner, self.stride, |needed| store.keep_only(needed))?;
 
         let tables_of = |run: &FinishedRun| store.tables_of(&run.id).context("an inner run is gone");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tidewarp_kernel::batch::unpack;
 use tidewarp_kernel::{Allowance, Simulation, Sweep};
 use tidewarp_model::{Envelope, LpSet, Model, WorkerId};
@@ -43,6 +43,7 @@ pub fn run<M: Model>(model: M, is_dormant: impl Fn(&LpSet) -> bool) -> Result<(V
     kernel.commit(spec.end);
     let cut = kernel.cut(spec.end + 1, clock);
     drop(kernel);
+    ensure!(cut.sums.pass_audit(), "AUDIT FAILED in a stretch's loading: an event was lost or doubled");
     if let Some(fault) = cut.sums.fault {
         bail!("the model failed at time {} in LP {}: {}", fault.time, fault.lp, fault.reason);
     }

@@ -29,11 +29,15 @@ pub fn town(overrides: &[&str]) -> Scenario {
     .unwrap()
 }
 
-/// Each table of each run, as one part.
+/// Each table of each run, as one part; and whether its runs do without shortcuts, as under `verify`.
 #[derive(Clone, Default)]
-pub struct Memory(BTreeMap<String, Bytes>);
+pub struct Memory(BTreeMap<String, Bytes>, bool);
 
 impl Memory {
+    pub fn without_shortcuts(&self) -> Self {
+        Self(self.0.clone(), true)
+    }
+
     pub fn runs(&self) -> EarlierRuns {
         EarlierRuns(Some(Arc::new(AttachedRuns::new(self.0.clone()))))
     }
@@ -59,7 +63,10 @@ impl Memory {
     }
 
     fn run_as<M: Model>(&mut self, name: &str, scenario: &Scenario) -> Option<FinishedRun> {
-        let model: M = M::accepts(scenario).then(|| self.model(scenario))?;
+        let mut model: M = M::accepts(scenario).then(|| self.model(scenario))?;
+        if !self.1 {
+            model.allow_shortcuts();
+        }
         let (spec, (outcome, rows)) = (model.spec(), tidewarp_sequential::run(&model).unwrap());
         let mut digests = Vec::new();
         for (table, words) in spec.tables.iter().zip(rows) {

@@ -58,16 +58,20 @@ fn stretches_give_the_rows_of_ordinary_runs() {
         (0..4).rev().for_each(|left| _ = plain.iterate(&mut plainly, plain.damping(left)).unwrap());
         let expected = plain.examine(&mut plainly, drop).unwrap();
 
-        let mut search = region.branch_within("project", &changes).unwrap();
-        assert_eq!(
-            search.stride(&mut memory, Stride { iterations: 1, left: 3, examines: false }).unwrap(),
-            None
-        );
-        let found = search.stride(&mut memory, Stride { iterations: 3, left: 0, examines: true }).unwrap();
-        let [own, right] = [&search, &plain].map(|it| without_ids(it.own_iterations()));
-        assert_eq!(own, right, "draw {draw}");
-        assert_eq!((own.len(), found.as_ref()), (4, Some(&expected)), "draw {draw}");
-        assert!(last_plans(&memory, &search) == last_plans(&plainly, &plain), "draw {draw}");
+        let right = without_ids(plain.own_iterations());
+        for mut memory in [memory.without_shortcuts(), memory] {
+            let mut search = region.branch_within("project", &changes).unwrap();
+            assert_eq!(
+                search.stride(&mut memory, Stride { iterations: 1, left: 3, examines: false }).unwrap(),
+                None
+            );
+            let found =
+                search.stride(&mut memory, Stride { iterations: 3, left: 0, examines: true }).unwrap();
+            let own = without_ids(search.own_iterations());
+            assert_eq!(own, right, "draw {draw}");
+            assert_eq!((own.len(), found.as_ref()), (4, Some(&expected)), "draw {draw}");
+            assert!(last_plans(&memory, &search) == last_plans(&plainly, &plain), "draw {draw}");
+        }
         forks += u64::from(expected.tipped_ms.is_some());
         (strains, switches) = (strains + expected.strains.len(), switches + right[3].switched);
     }
