@@ -7,7 +7,7 @@ import pytest
 import tidewarp
 
 SAMPLES = Path(__file__).resolve().parents[2] / "crates/cli/tests/samples"
-WITH_STUDIES = ["d2a2f1a", "bd93a2d", "ca1633c", "9ef12375", "211d5a8e"]
+WITH_STUDIES = ["d2a2f1a", "bd93a2d", "ca1633c", "9ef12375", "211d5a8e", "5bfc0b4b"]
 
 
 def unpack(release):

@@ -12,7 +12,7 @@ use crate::rig::{Cluster, eventually};
 use crate::samples::{files, unpack};
 
 for_each_release!(
-    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c, of_9ef12375, of_211d5a8e],
+    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c, of_9ef12375, of_211d5a8e, of_5bfc0b4b],
     [runs_cancels_and_deletions_outlive_an_upgrade]
 );
 
@@ -28,7 +28,8 @@ fn ok(cluster: &Cluster, verb: &str, rest: &str) {
 
 fn runs_cancels_and_deletions_outlive_an_upgrade(release: &str) {
     let turn = File::create(std::env::temp_dir().join("tidewarp-samples-hosts")).unwrap();
-    let (mut cluster, has_labels) = (Cluster::new(3), matches!(release, "ca1633c" | "9ef12375" | "211d5a8e"));
+    let (mut cluster, has_labels) =
+        (Cluster::new(3), matches!(release, "ca1633c" | "9ef12375" | "211d5a8e" | "5bfc0b4b"));
     if has_labels {
         // Disks belong to their hosts, so only one such test can run on a machine at a time.
         turn.lock().unwrap();
@@ -55,7 +56,7 @@ fn runs_cancels_and_deletions_outlive_an_upgrade(release: &str) {
     let is_format_0 = release == "49da2ab";
     let mut runs = vec!["roads-finished", "city-cancelled", "phold-running"];
     assert_eq!(wait_until("roads-finished", "finished")["digest"], digest_of("roads"));
-    let goes_on = matches!(release, "9ef12375" | "211d5a8e");
+    let goes_on = matches!(release, "9ef12375" | "211d5a8e" | "5bfc0b4b");
     wait_until("phold-running", if goes_on { "finished" } else { "stopped" });
     let reason = wait_until("city-cancelled", "stopped")["reason"].to_string();
     assert!(reason.contains(if is_format_0 { "format 0" } else { "cancelled" }), "{reason}");

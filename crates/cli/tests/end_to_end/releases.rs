@@ -10,7 +10,7 @@ use crate::rig::Rig;
 use crate::samples::{files, manifest_in, unpack};
 
 for_each_release!(
-    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c, of_9ef12375, of_211d5a8e],
+    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c, of_9ef12375, of_211d5a8e, of_5bfc0b4b],
     [
         finished_runs_are_read_and_mended,
         unfinished_runs_are_carried_on,
@@ -19,8 +19,22 @@ for_each_release!(
     ]
 );
 for_each_release!(
-    [studies_of_d2a2f1a, studies_of_bd93a2d, studies_of_ca1633c, studies_of_9ef12375, studies_of_211d5a8e],
+    [
+        studies_of_d2a2f1a,
+        studies_of_bd93a2d,
+        studies_of_ca1633c,
+        studies_of_9ef12375,
+        studies_of_211d5a8e,
+        studies_of_5bfc0b4b
+    ],
     [finished_ones_keep_their_figures, unfinished_ones_are_carried_on]
+);
+for_each_release!(
+    [planning_of_211d5a8e, planning_of_5bfc0b4b],
+    [
+        finished_rankings_regions_and_calibrations_keep_their_figures,
+        unfinished_rankings_regions_and_calibrations_are_carried_on
+    ]
 );
 
 fn rig_with(release: &str) -> Rig {
@@ -208,9 +222,8 @@ const PLANNING: [(&str, &str); 4] = [
     ("calibration", "calibration.json"),
 ];
 
-#[test]
-fn finished_rankings_regions_and_calibrations_keep_their_figures() {
-    let rig = rig_with("211d5a8e");
+fn finished_rankings_regions_and_calibrations_keep_their_figures(release: &str) {
+    let rig = rig_with(release);
     for (out, figures) in PLANNING {
         let before = rig.json(&format!("{out}/{figures}"));
         for command in ["verify", "status", "report", "resume", "report", "verify"] {
@@ -232,9 +245,8 @@ fn a_studys_last_run_is_not_verified_by_inputs_that_nothing_vouches_for() {
     }
 }
 
-#[test]
-fn unfinished_rankings_regions_and_calibrations_are_carried_on() {
-    let rig = rig_with("211d5a8e");
+fn unfinished_rankings_regions_and_calibrations_are_carried_on(release: &str) {
+    let rig = rig_with(release);
     for (out, figures) in PLANNING {
         for command in ["verify", "status", "resume", "verify"] {
             rig.ok(&format!("{command} {out}-stopped"));
