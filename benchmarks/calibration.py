@@ -64,7 +64,7 @@ def study(name: str, factor: Callable[[str, str], float], gap: str = "1%") -> Pa
 
 
 def calibrate(way: str) -> str:
-    fitted = make(options.work / way / "fitted", "calibrate", study(way, WAYS[way]), "--counts", counts, "--sequential")
+    fitted = make(options.work / way / "fitted", "calibrate", study(way, WAYS[way]), "--counts", statement, "--sequential")
     record = json.loads((fitted / "calibration.json").read_text())
     before, after = (record[when]["held_out"] for when in ("before", "after"))
     return (
@@ -77,5 +77,7 @@ truth, counts = study("true", lambda origin, destination: 1.0, options.gap), opt
 volumes = pd.read_parquet(truth / "final/link_stats").groupby("link")["volume"].sum().rename("count")
 links = pd.read_parquet(truth / "links.parquet").join(volumes, on="link", how="inner")
 links.sample(options.counts, random_state=options.draw)[["link_id", "count"]].to_csv(counts, index=False)
+statement = counts.with_suffix(".toml")
+statement.write_text('[[table]]\nfile = "counts.csv"\nperiod = "run"\n')
 with ThreadPoolExecutor() as pool:
     print(*pool.map(calibrate, WAYS), sep="\n")

@@ -50,7 +50,7 @@ def draw_counts(exits, seed):
 
 
 def figures(counts):
-    rmse = math.sqrt(((counts.modelled - counts["count"]) ** 2).mean()) / counts["count"].mean()
+    rmse = math.sqrt(((counts.modelled / counts.hours - counts.flow) ** 2).mean()) / counts.flow.mean()
     counted, modelled = counts["count"].sum(), counts.modelled.sum()
     return pytest.approx([len(counts), counted, modelled, modelled / counted, 100 * rmse, counts.passes.mean()], abs=1e-3)
 
@@ -81,11 +81,11 @@ def test_counts_their_sums_and_the_criteria(study, exits, seed):
     assert "'=1+1" in set(summary.name) and summary.name.str.startswith("'-ring").any()
 
     def error(part):
-        return part.modelled.sum() / part["count"].sum() - 1
+        return (part.modelled / part.hours).sum() / part.flow.sum() - 1
 
     lines = [abs(error(part)) < 0.05 for part in expected["screenline"]]
     ours, theirs = (fitted.modelled / fitted.hours).sum(), fitted.flow.sum()
-    of_sum, r2 = math.sqrt(2 * (ours - theirs) ** 2 / (ours + theirs)), fitted.modelled.corr(fitted["count"]) ** 2
+    of_sum, r2 = math.sqrt(2 * (ours - theirs) ** 2 / (ours + theirs)), (fitted.modelled / fitted.hours).corr(fitted.flow) ** 2
     of_group = {name: error(part) for name, part in fitted.groupby("group")}
     held_out = counts[counts.held_out].passes.mean()
     criteria = {

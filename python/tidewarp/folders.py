@@ -546,6 +546,8 @@ class Calibration(Chain):
 
     def _outcome(self) -> str:
         before, after = (self.summary[when]["fitted"]["share_of_good_geh"] for when in ("before", "after"))
+        if after is None:
+            return "the fitted counts are too long for a GEH to judge"
         return f"{after:.0%} of the fitted counts have a GEH under 5, against {before:.0%} before"
 
 

@@ -22,6 +22,10 @@ impl Rig {
     }
 }
 
+fn for_the_whole_run(file: &str) -> String {
+    format!("[[table]]\nfile = '{file}'\nperiod = 'run'\n")
+}
+
 /// The example town, with true counts on all its roads, and a `study` of its demand times a factor for each pair of zones.
 fn spoiled(factor: impl Fn(u64, u64) -> f64) -> Rig {
     let rig = Rig::new();
@@ -33,7 +37,7 @@ fn spoiled(factor: impl Fn(u64, u64) -> f64) -> Rig {
         rig.write("counts.csv", &format!("from_node_id,to_node_id,count\n{}", String::from_iter(rows)));
     };
     counts(&vec![1.0; links.len()]);
-    rig.write("whole.toml", "[[table]]\nfile = 'counts.csv'\nperiod = 'run'\n");
+    rig.write("whole.toml", &for_the_whole_run("counts.csv"));
     rig.ok("assign town/scenario.toml --counts whole.toml --sequential --out true");
     counts(&rig.modelled("true"));
     let spoil = |row: &Vec<String>| {
@@ -61,7 +65,7 @@ fn a_demand_that_is_out_by_30_percent_is_mended() {
         [&|_, _| 1.3, &|_, _| 0.7, &|from, _| up_or_down(from), &|_, to| up_or_down(to)];
     for (way, factor) in ways.into_iter().enumerate() {
         let rig = spoiled(factor);
-        rig.ok("calibrate study --counts counts.csv --sequential --out fitted");
+        rig.ok("calibrate study --counts whole.toml --sequential --out fitted");
         let record = rig.json("fitted/calibration.json");
         let [before, after] =
             ["before", "after"].map(|when| figure(&record, &format!("/{when}/held_out/rmse")));
@@ -76,7 +80,7 @@ fn a_demand_that_is_out_by_30_percent_is_mended() {
 fn the_scenario_has_the_reported_demand_and_fit() {
     let rig = spoiled(|_, _| 0.7);
     let said = rig
-        .start("calibrate study --counts counts.csv --max-change 10% --sequential --out fitted")
+        .start("calibrate study --counts whole.toml --max-change 10% --sequential --out fitted")
         .exits_with(0);
     said.says("held back by --max-change");
     let demand = rig.rows("fitted/demand.csv");
@@ -95,7 +99,7 @@ fn the_scenario_has_the_reported_demand_and_fit() {
 #[test]
 fn counts_that_are_held_out_have_no_say() {
     let rig = spoiled(|_, _| 1.3);
-    rig.ok("calibrate study --counts counts.csv --rounds 2 --sequential --out fitted");
+    rig.ok("calibrate study --counts whole.toml --rounds 2 --sequential --out fitted");
     let (rows, mut by_road) = (rig.rows("fitted/validation.csv"), BTreeMap::<_, Vec<_>>::new());
     let counts = rig.rows("counts.csv").into_iter().zip(&rows).map(|(count, row)| {
         let is_held_out = row[5] == "true";
@@ -106,11 +110,12 @@ fn counts_that_are_held_out_have_no_say() {
         format!("{},{},{}\n", count[0], count[1], if is_held_out { "5000" } else { &count[2] })
     });
     rig.write("wrong.csv", &format!("from_node_id,to_node_id,count\n{}", String::from_iter(counts)));
+    rig.write("wrong.toml", &for_the_whole_run("wrong.csv"));
     assert!(by_road.values().all(|ways| ways.iter().all(|it| *it == ways[0])));
     assert_eq!(by_road.values().filter(|ways| ways[0]).count(), by_road.len() / 5);
 
     // On workers too, with a stop on the way.
-    let mut run = rig.start("calibrate study --counts wrong.csv --rounds 2 --workers 2 --out wrong");
+    let mut run = rig.start("calibrate study --counts wrong.toml --rounds 2 --workers 2 --out wrong");
     run.wait_until("a round has begun", || rig.json("wrong/chain-record.json")["runs"].get(4).map(drop));
     run.interrupt();
     assert_eq!(rig.status("wrong")["state"], "stopped");
@@ -131,6 +136,7 @@ fn two_roads() -> Rig {
         "files/demand.csv",
         "origin,destination,trips,class\n1,2,600,car\n3,4,600,car\n1,2,200,truck\n",
     );
+    rig.write("whole.toml", &for_the_whole_run("counts.csv"));
     rig.import("--period 07:00-09:00");
     rig.assign("", "study");
     rig
@@ -154,7 +160,7 @@ fn counts_may_be_of_a_class_a_period_or_a_screenline() {
     ] {
         rig.write("counts.csv", counts);
         fs::remove_dir_all(rig.path("fitted")).ok();
-        rig.ok("calibrate study --counts counts.csv --sequential --out fitted");
+        rig.ok("calibrate study --counts whole.toml --sequential --out fitted");
         let rows = rig.rows("fitted/validation.csv");
         assert_eq!(rows.len(), expected.len(), "{counts}");
         for (row, [before, after]) in rows.iter().zip(expected) {
@@ -178,7 +184,7 @@ fn what_cannot_be_calibrated_is_refused() {
         ("link_id,count\nsouth,150\n", "--max-change 0", "expected a share over 0"),
     ] {
         rig.write("counts.csv", counts);
-        rig.refuses(&format!("calibrate study --counts counts.csv {options} --out fitted"), says);
+        rig.refuses(&format!("calibrate study --counts whole.toml {options} --out fitted"), says);
     }
 }
 

@@ -68,6 +68,7 @@ mod studies;
 mod studies_on_clusters;
 mod study_commands;
 mod study_figures;
+mod tallies;
 mod toll_roads;
 mod unfinished_folders;
 mod unproved_files;

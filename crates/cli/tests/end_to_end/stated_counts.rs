@@ -99,7 +99,7 @@ fn a_count_of_both_directions_is_not_kept_beside_its_parts() {
     rig.write("both.csv", "link_id,direction,count\nmain,EB,800\nmain,WB,150\nmain,Both,950\n");
     rig.start("calibrate study --counts both.csv --rounds 1 --sequential --out fitted")
         .exits_with(0)
-        .says("only add up their road's directions: 1");
+        .says("or their road's directions: 1");
     assert_eq!(figures(&rig.json("fitted/calibration.json")["counts"], "count"), [800.0, 150.0]);
 }
 

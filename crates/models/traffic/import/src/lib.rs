@@ -52,7 +52,7 @@ pub use compiled::{FIRST_ADDED_TRIP, FIRST_SKIPPED_TRIP, Unrouted};
 pub use demand::{Leg, Period, Reason};
 pub use editions::earlier_rules;
 pub use formats::modes::Modes;
-pub use formats::table::{Column, Table, parse_span, parse_time_of_day, same_name};
+pub use formats::table::{Column, Table, parse_span, parse_time_of_day, same_name, split_date};
 pub use labels::{IntersectionLabel, Labels, LinkLabel, LinkRow, as_id, as_text, csv_table};
 pub use link_names::{BadName, LinkNames, NamedLinks};
 pub use listed_trips::ListedTrip;

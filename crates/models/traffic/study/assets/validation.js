@@ -62,22 +62,24 @@ function showErrors(grid, roads, counts, journeys) {
       const dot = map.circle([east + (toY - y) * aside, north - (toX - x) * aside], radius);
       context.fillStyle = `rgb(${ERRORS.at(0.5 + (Math.sign(count.modelled - count.counted) * strength(count)) / 2)})`;
       context.fill(dot);
-      if (!count.passes) Object.assign(context, { strokeStyle: "#17212e", lineWidth: 0.8 }).stroke(dot);
+      if (count.passes === false) Object.assign(context, { strokeStyle: "#17212e", lineWidth: 0.8 }).stroke(dot);
     }
   });
 }
 
+const shareText = (share) => (share == null ? "none" : format.percent(share));
+
 function showFit({ counts, judged, held_out, share_of_good_geh, rmse, ratio, expansion }, map) {
   const scaled = expansion === 1 ? "" : `, each vehicle standing for ${Number(expansion.toPrecision(3))}`;
   byId("count-figures").append(
-    figure("GEH under 5", format.percent(share_of_good_geh), `of ${format.counted(judged, "count")}; 85% is the usual standard`),
-    figure("%RMSE", rmse == null ? "none" : format.percent(rmse), "30 to 40% is commonly accepted"),
+    figure("GEH under 5", shareText(share_of_good_geh), `of ${format.counted(judged, "count")}; 85% is the usual standard`),
+    figure("%RMSE", shareText(rmse), "30 to 40% is commonly accepted"),
     figure("Modelled over counted", ratioText(ratio) || "none", `in total${scaled}`),
   );
   if (held_out) {
     const error = held_out.rmse == null ? "" : `, with a %RMSE of ${format.percent(held_out.rmse)}`;
     const remark = `of ${format.counted(held_out.counts, "count")}${error}. The other figures leave them out`;
-    byId("count-figures").append(figure("Held out, GEH under 5", format.percent(held_out.share_of_good_geh), remark));
+    byId("count-figures").append(figure("Held out, GEH under 5", shareText(held_out.share_of_good_geh), remark));
   }
   const note = "Green has a GEH under 5, orange under 10, and red more. On the line, the two are equal";
   const canvas = card(byId("count-cards"), "Modelled against counted", note).appendChild(element("canvas"));
@@ -104,7 +106,7 @@ function showSums(summary, screenlines) {
   ];
   const spread = [
     ["%RMSE", (row) => row.rmse_percent?.toFixed(0) ?? ""],
-    ["Passing", (row) => format.percent(row.share_passing)],
+    ["Passing", (row) => shareText(row.share_passing)],
   ];
   const name = (row) => element("span.name", row.name || "(none)");
   const of = (by) => summary.filter((row) => row.by === by);

@@ -11,7 +11,7 @@ use tidewarp_results::Writer;
 
 use super::cells::Cells;
 use super::{Calibration, Round, write_page};
-use crate::counts::{Count, Fit};
+use crate::counts::{Count, Fit, Flow};
 use crate::names::roads_of;
 use crate::runner::{ChainRunner, check_own};
 use crate::study::State;
@@ -122,7 +122,15 @@ pub(super) fn save(
             gap: round.last.gap,
         }
     };
-    let row = |((count, &before), &after): ((&Count, &f64), &f64)| Validated {
+    let roads = roads_of(&before.scenario)?;
+    // Each count, and then the sums across screenlines.
+    let [(rows_before, unjudged), (rows_after, _)] = [before, after].map(|round| {
+        let flows = counts.flows(&round.modelled);
+        let (crossings, warnings) = counts.crossings(&flows, &roads);
+        let sums = crossings.into_iter().filter(|it| !it.parts.is_empty()).map(|it| it.total);
+        (Vec::from_iter(flows.into_iter().filter(|flow| !flow.count.is_a_sum).chain(sums)), warnings)
+    });
+    let row = |(&Flow { ref count, modelled: before }, &Flow { modelled: after, .. })| Validated {
         link_id: count.link_id.clone(),
         screenline: count.screenline.clone(),
         class: count.class.clone(),
@@ -146,9 +154,9 @@ pub(super) fn save(
         before: standing(before),
         after: standing(after),
         at_bound: at_bound / cells.totals(&before.factors)[0].max(1.0),
-        counts: counts.all.iter().zip(&before.modelled).zip(&after.modelled).map(row).collect(),
+        counts: rows_before.iter().zip(&rows_after).map(row).collect(),
         digest: runner.digest(),
-        warnings: Provenance::of(&before.scenario)?.warnings(),
+        warnings: [Provenance::of(&before.scenario)?.warnings(), unjudged].concat(),
         wall_s: runner.chain.seconds(),
         cpu_s: runner.chain.cpu_seconds(),
     };

@@ -24,7 +24,7 @@ pub fn write_page(folder: &Folder) -> Result<PathBuf> {
         let link = count.links.first().filter(|_| !count.link_id.is_empty())?;
         Some(json!({ "street": roads.street(*link), "line": line(&roads, *ends.get(link)?) }))
     };
-    let places = Vec::from_iter(asked.counts.all.iter().map(place));
+    let places = Vec::from_iter(asked.counts.all.iter().filter(|count| !count.is_a_sum).map(place));
     let (body, script) =
         (include_str!("../../assets/calibration.html"), include_str!("../../assets/calibration.js"));
     page::write(

@@ -46,7 +46,9 @@ pub struct Columns {
     pub group: Column,
     pub weight: Column,
     pub held_out: Column,
-    /// Those that are not read, and the stations, dates and groups.
+    /// That of the times whose dates, if they have any, tell the days apart.
+    pub dated: Column,
+    /// Those that are not read, the stations, dates and groups, and the dated one.
     pub others: Vec<usize>,
 }
 
@@ -107,7 +109,8 @@ impl Columns {
             Role::Ignored => !reading.columns[at].is_stated && reading.columns[at].doubt.is_none(),
             _ => false,
         };
-        let others = (0..reading.columns.len()).filter(is_other).collect();
+        let dated = from.or(to);
+        let others = (0..reading.columns.len()).filter(is_other).chain(dated).collect();
         Ok(Self {
             counts,
             link,
@@ -122,6 +125,7 @@ impl Columns {
             group,
             weight,
             held_out,
+            dated,
             others,
         })
     }

@@ -1,54 +1,63 @@
-//! Counts of a whole road that only add up those of its directions.
+//! What the words in a column of directions say.
 
-use std::collections::{BTreeSet, HashMap};
+use super::file::Row;
 
-use tidewarp_import::Place;
-use tidewarp_import::reading::{Claim, Entry, Role, Sums};
+/// A direction that begins with one of these is both, on a road that has two.
+const TWO_WAYS: [&str; 5] = ["both", "twoway", "2way", "2w", "bidir"];
+/// These are all that a road has, be it one or two.
+const ALL_WAYS: [&str; 5] = ["all", "total", "combined", "alldirections", "sum"];
+/// From the first of a row's nodes to the second, and back.
+pub const ALONG: [&str; 4] = ["ab", "atob", "forward", "fwd"];
+pub const AGAINST: [&str; 5] = ["ba", "btoa", "reverse", "rev", "backward"];
+/// Each of these is one direction, though it does not say which.
+const ONE_WAY: &str = "in inbound out outbound up down cw ccw clockwise anticlockwise counterclockwise + - +1 -1 pos neg \
+                       positive negative increasing decreasing entry exit oneway 1way 1 2 3 4 5 6 7 8";
+/// Anticlockwise.
+const POINTS: [&str; 8] = ["e", "ne", "n", "nw", "w", "sw", "s", "se"];
 
-use super::Count;
-
-/// Takes them out, or their road would weigh double. One that is not the sum is a count of its own. Gives warnings.
-pub fn leave_out_sums(counts: &mut Vec<Count>, place: &Place) -> Vec<String> {
-    // The positions of the counts that are alike, by their first link and then by all.
-    let mut alike = HashMap::<_, HashMap<BTreeSet<u32>, Vec<usize>>>::new();
-    for (at, count) in counts.iter().enumerate().filter(|(_, count)| !count.link_id.is_empty()) {
-        let links = BTreeSet::from_iter(count.links.iter().copied());
-        let subject = (&count.period, &count.class, &count.screenline, count.is_held_out);
-        alike.entry((subject, links.first().copied())).or_default().entry(links).or_default().push(at);
-    }
-    let mean = |days: &[usize]| days.iter().map(|&at| counts[at].vehicles).sum::<f64>() / days.len() as f64;
-    let (mut sums, mut others) = (BTreeSet::<usize>::new(), 0);
-    for (&(subject, _), roads) in &alike {
-        for (road, days) in roads {
-            let near = road.iter().filter_map(|&link| alike.get(&(subject, Some(link)))).flatten();
-            let parts = Vec::from_iter(near.filter(|(links, _)| *links != road && links.is_subset(road)));
-            let mut covered = Vec::from_iter(parts.iter().flat_map(|(links, _)| links.iter()));
-            covered.sort();
-            if !covered.into_iter().eq(road) {
-                continue;
-            }
-            if is_their_sum(mean(days), parts.iter().map(|(_, days)| mean(days)), place) {
-                sums.extend(days);
-            } else {
-                others += days.len();
-            }
-        }
-    }
-    let mut places = 0..;
-    counts.retain(|_| places.next().is_some_and(|at| !sums.contains(&at)));
-    let warnings = [
-        ("not used: counts that only add up their road's directions", sums.len()),
-        ("counts of a whole road that are not the sum of its directions, and are kept beside them", others),
-    ];
-    warnings.iter().filter(|it| it.1 > 0).map(|(what, number)| format!("{what}: {number}")).collect()
+/// In lower case, and with nothing between its words.
+pub fn direction_of(row: &Row) -> Option<String> {
+    row.direction.as_ref().map(|text| {
+        // Alone or before a number, a minus is a direction.
+        let has_letters = text.contains(char::is_alphabetic);
+        text.to_lowercase().replace(|letter| has_letters && " -_>→".contains(letter), "")
+    })
 }
 
-fn is_their_sum(whole: f64, parts: impl Iterator<Item = f64>, place: &Place) -> bool {
-    let figures = Vec::from_iter([whole].into_iter().chain(parts));
-    let mut entries = vec![Entry::new("", Role::VEHICLES, place.clone()); figures.len()];
-    let mut claims = vec![Claim::Settled; figures.len()];
-    claims[0] = Claim::Total(vec![(1..figures.len()).collect()]);
-    Sums::new(figures.iter().map(|&figure| vec![(0, figure)]).collect(), true).check(&mut entries, &claims);
-    figures.iter().all(|&figure| figure == 0.0)
-        || entries[0].role.vehicles().is_some_and(|it| !it.total_of.is_empty())
+/// Such as `both`, or `nb/sb`. But `ns` may have been `N-S`, for the traffic from north to south.
+pub fn names_two_ways(direction: &str) -> bool {
+    let letters = abbreviated(direction).replace("and", "/");
+    let points =
+        Vec::from_iter(letters.split(['/', '+', '&', ',', 'b']).filter(|it| !it.is_empty()).map(eighths));
+    TWO_WAYS.iter().any(|word| direction.starts_with(word))
+        || matches!(points[..], [Some(one), Some(other)] if one.abs_diff(other) == 4)
+}
+
+pub fn is_whole_road(direction: &str) -> bool {
+    names_two_ways(direction) || ALL_WAYS.contains(&direction)
+}
+
+pub fn is_surely_one_way(direction: &str) -> bool {
+    let says_both = direction.starts_with("total") || direction.contains("to") && direction.contains("from");
+    let names_a_place = ["to", "from"].iter().any(|word| direction.starts_with(word)) && !says_both;
+    eighths(direction).is_some()
+        || names_a_place
+        || ONE_WAY.split(' ').chain(ALONG).chain(AGAINST).any(|word| word == direction)
+}
+
+/// A row's direction, unless it has none or both.
+pub fn one_way(row: &Row) -> Option<String> {
+    direction_of(row).filter(|direction| !is_whole_road(direction)).as_deref().map(abbreviated)
+}
+
+/// The eighths of a turn from the east to a direction such as `nb` or `southwest`.
+pub fn eighths(direction: &str) -> Option<usize> {
+    let letters = abbreviated(direction);
+    POINTS.iter().position(|point| *point == letters.trim_end_matches(['b', '/']))
+}
+
+fn abbreviated(direction: &str) -> String {
+    [("north", "n"), ("south", "s"), ("east", "e"), ("west", "w"), ("bound", "b")]
+        .iter()
+        .fold(direction.to_owned(), |text, (word, letter)| text.replace(word, letter))
 }

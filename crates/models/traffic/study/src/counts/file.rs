@@ -11,7 +11,8 @@ use tidewarp_report::Roads;
 
 use super::columns::{Columns, KEYS};
 use super::source::{CountsFile, Times};
-use super::{DAY, HOUR_MS, hours_of, lane_sums, lanes, other_columns};
+use super::titles::{self, Title};
+use super::{DAY, HOUR_MS, hours_of, lane_sums, lanes, other_columns, stamps};
 
 #[derive(Clone)]
 pub struct Row {
@@ -74,6 +75,8 @@ pub struct Model<'a> {
     pub has_classes: bool,
     /// Whether any trips are of the class that a count names.
     pub knows_class: &'a dyn Fn(&str) -> bool,
+    /// Those of the names that are links'.
+    pub links_among: &'a dyn Fn(Vec<String>) -> HashSet<String>,
     pub lasts_a_day: bool,
     /// The times in which its trips leave.
     pub departures: &'a dyn Fn() -> Range<Time>,
@@ -121,7 +124,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
     let places = Vec::from_iter(labels.iter().map(|(&at, entries)| (at, places(entries))));
 
     // Each with the names that its figures have in the file.
-    let (mut rows, mut bounds) = (Vec::new(), HashSet::new());
+    let (mut rows, mut bounds, mut titles) = (Vec::new(), HashSet::new(), Vec::new());
     // A screenline is spelt as it first was.
     let mut screenlines = HashMap::new();
     let read = table.each_row(|row| {
@@ -132,6 +135,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
             // It adds up the periods above it.
             return Ok(());
         }
+        titles.extend(Title::of(row, reading.columns.len(), rows.len()));
         let is_bound = |&at: &usize| row.text(Some(at)).is_some_and(|text| lists("bounds", text));
         let direction = columns.direction.or(columns.others.iter().copied().find(is_bound));
         bounds.extend(direction);
@@ -169,6 +173,9 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
                 times.map(|(period, hours)| period.end.abs_diff(period.start) as f64 / HOUR_MS / hours);
             let persons = roles.iter().find_map(|role| role.persons_per_vehicle).unwrap_or(1.0);
             let id = |column| row.id(column).map(String::from);
+            let other = |at| {
+                if Some(at) == columns.dated { stamps::date_in(row, Some(at)) } else { row.id(Some(at)) }
+            };
             let counted = Row {
                 place: row.place(),
                 link_id: id(columns.link),
@@ -183,7 +190,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
                 group: id(columns.group),
                 weight: row.amount_in(columns.weight)?.unwrap_or(1.0),
                 is_held_out: row.flag_in(columns.held_out)?,
-                others: columns.others.iter().map(|&at| id(Some(at)).unwrap_or_default()).collect(),
+                others: columns.others.iter().map(|&at| other(at).unwrap_or_default().into()).collect(),
             };
             let name = |&&(column, _): &&(usize, usize)| Some(column) == columns.class;
             rows.push((counted, (at, own.iter().find(name).map(|it| it.1))));
@@ -191,6 +198,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
         Ok(())
     });
     errors.keep(read.and_then(|()| table.check_total_rows(&columns.counts)));
+    errors.keep(titles::check(titles, rows.iter().map(|(row, _)| row), model));
     let mut rows = added_by_class(rows);
 
     bounds
@@ -200,7 +208,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
     for entries in labels.values_mut().chain([&mut reading.columns]) {
         doubt_classes(entries, model);
     }
-    other_columns::doubt(&table, &columns.others, &rows, &mut reading, &mut times);
+    other_columns::doubt(&table, &columns, &rows, &mut reading, &mut times);
     let is_undoubted = reading.columns.iter().all(|entry| entry.doubt.is_none());
     let counted = || rows.iter().filter(|row| row.vehicles.is_some());
     let timeless = counted().find(|row| row.period.is_none()).filter(|_| is_undoubted);
@@ -228,7 +236,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
                     (Some(doubt), Some(period).filter(|_| hours < 24.0));
             }
         }
-        _ if is_unstated && !model.has_classes && hours_of(&(model.departures)()) > 1.0 => {
+        _ if is_unstated && hours_of(&(model.departures)()) > 1.0 => {
             let Range { start, end } = (model.departures)();
             let period = [start, end].map(tidewarp_model::format_clock).join("-");
             let doubt = format!(
@@ -238,7 +246,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
         }
         _ => {}
     }
-    let occasions = other_columns::occasions(&table, &columns.others, &rows);
+    let occasions = other_columns::occasions(&table, &columns, &rows);
     if let Some(at) = columns.lane {
         let entries = labels.get_mut(&at).expect("lanes have labels");
         if !reading.columns[at].is_stated {
@@ -357,7 +365,6 @@ fn added_by_class(rows: Vec<(Row, (usize, Option<usize>))>) -> Vec<Row> {
     sums
 }
 
-/// A night runs on into the next day.
 fn period(
     row: &Table,
     columns: &Columns,
@@ -371,7 +378,7 @@ fn period(
     };
     let time = |column: Column| match row.id(column).and_then(other_columns::start_of) {
         Some(start) if times.minutes.is_some() => Ok(Some(start)),
-        _ => row.time_in(column),
+        _ => stamps::time_in(row, column),
     };
     let read = || {
         if let Some(text) = roles.iter().find_map(|role| role.period.as_deref()).or(row.text(columns.span)) {
@@ -379,7 +386,7 @@ fn period(
         }
         match (time(columns.from)?, time(columns.to)?, times.minutes) {
             (Some(start), Some(end), _) => {
-                Ok(Some(start..if end < start || end == 0 { end + DAY } else { end }))
+                Ok(Some(start..stamps::end_of(row, [columns.from, columns.to], [start, end])?))
             }
             (Some(start), None, Some(minutes)) => Ok(Some(start..start + Time::from(minutes) * 60_000)),
             (None, Some(end), Some(minutes)) => {

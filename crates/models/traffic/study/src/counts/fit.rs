@@ -5,16 +5,18 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use tidewarp::Time;
 
-use super::{Count, Counts};
+use super::{Count, Counts, Flow, by_road_and_hour};
 use crate::interval::mean;
 
 /// The usual standard is that 85% of counts have a GEH under this.
 pub const GOOD_GEH: f64 = 5.0;
 
+/// All its figures are taken on vehicles an hour.
 #[derive(Serialize, Deserialize)]
 pub struct Fit {
     pub counts: usize,
-    pub share_of_good_geh: f64,
+    /// `None` if none [is hourly](Flow::is_hourly).
+    pub share_of_good_geh: Option<f64>,
     /// With the weights of those that are fitted.
     pub rms_geh: f64,
     /// The root of the mean squared error, over the mean count. `None` if every count is zero.
@@ -24,41 +26,51 @@ pub struct Fit {
 }
 
 impl Fit {
-    /// `modelled` has a figure for each count.
+    /// `modelled` has a figure for each count. Counts across whole screenlines are judged only if there are no others.
     pub fn of(counts: &Counts, modelled: &[f64], is_meant: fn(&Count) -> bool) -> Self {
-        let pairs = counts.all.iter().zip(modelled.iter().copied()).filter(|(count, _)| is_meant(count));
-        Self::of_pairs(&Vec::from_iter(pairs))
+        let all = by_road_and_hour(counts.flows(modelled).iter().filter(|flow| is_meant(&flow.count)));
+        let (of_lines, of_roads): (Vec<_>, Vec<_>) =
+            all.iter().partition(|flow| flow.count.link_id.is_empty());
+        Self::of_flows(if of_roads.is_empty() { &of_lines } else { &of_roads })
     }
 
-    pub fn of_pairs(pairs: &[(&Count, f64)]) -> Self {
-        let mean = |figure: &dyn Fn(&Count, f64) -> f64| {
-            mean(pairs.iter().map(|&(count, modelled)| figure(count, modelled)))
-        };
-        let (counted, modelled) = (mean(&|count, _| count.vehicles), mean(&|_, modelled| modelled));
-        let together = mean(&|count, own| (count.vehicles - counted) * (own - modelled));
-        let apart =
-            mean(&|count, _| (count.vehicles - counted).powi(2)) * mean(&|_, own| (own - modelled).powi(2));
-        let weight = |count: &Count| if count.is_held_out { 1.0 } else { count.weight };
+    /// They are those of [`by_road_and_hour`].
+    pub fn of_flows(flows: &[&Flow]) -> Self {
+        let over_rates =
+            |figure: &dyn Fn([f64; 2]) -> f64| mean(flows.iter().map(|flow| figure(flow.hourly())));
+        let (modelled, counted) = (over_rates(&|[own, _]| own), over_rates(&|[_, real]| real));
+        let together = over_rates(&|[own, real]| (real - counted) * (own - modelled));
+        let apart = over_rates(&|[_, real]| (real - counted).powi(2))
+            * over_rates(&|[own, _]| (own - modelled).powi(2));
+        let weights =
+            || flows.iter().map(|flow| if flow.count.is_held_out { 1.0 } else { flow.count.weight });
+        let squares = weights().zip(flows).map(|(weight, flow)| weight * flow.geh().powi(2));
+        let finite = |figure: f64| Some(figure).filter(|it| it.is_finite());
         Self {
-            counts: pairs.len(),
-            share_of_good_geh: mean(&|count, own| f64::from(count.geh(own) < GOOD_GEH)),
-            rms_geh: (mean(&|count, own| weight(count) * count.geh(own).powi(2))
-                / mean(&|count, _| weight(count)))
-            .sqrt(),
-            rmse: Some(mean(&|count, own| (own - count.vehicles).powi(2)).sqrt() / counted)
-                .filter(|it| it.is_finite()),
-            r2: Some(together * together / apart).filter(|it| it.is_finite()),
+            counts: flows.len(),
+            share_of_good_geh: share(flows.iter().filter_map(|flow| flow.has_good_geh())),
+            rms_geh: (mean(squares) / mean(weights())).sqrt(),
+            rmse: finite(over_rates(&|[own, real]| (own - real).powi(2)).sqrt() / counted),
+            r2: finite(together * together / apart),
         }
     }
 
     pub fn in_words(&self) -> String {
-        let rmse = self.rmse.map_or("none".into(), |rmse| format!("{:.1}%", 100.0 * rmse));
-        format!(
-            "{:3.0}% of {} counts have a GEH under 5, and %RMSE is {rmse}",
-            100.0 * self.share_of_good_geh,
-            self.counts
-        )
+        let (counts, rmse) =
+            (self.counts, self.rmse.map_or("none".into(), |rmse| format!("{:.1}%", 100.0 * rmse)));
+        match self.share_of_good_geh {
+            Some(share) => {
+                format!("{:3.0}% of {counts} counts have a GEH under 5, and %RMSE is {rmse}", 100.0 * share)
+            }
+            None => format!("{counts} counts are too long for a GEH to judge, and %RMSE is {rmse}"),
+        }
     }
+}
+
+pub fn share(outcomes: impl Iterator<Item = bool>) -> Option<f64> {
+    let (good, all) =
+        outcomes.fold((0_u32, 0_u32), |(good, all), is_good| (good + u32::from(is_good), all + 1));
+    (all > 0).then(|| f64::from(good) / f64::from(all))
 }
 
 /// The rows of `link_stats` that counts need: by link, the end of each bin and its vehicles.

@@ -7,8 +7,13 @@ mod fit;
 mod lane_sums;
 mod lanes;
 mod other_columns;
+mod screenlines;
 mod sites;
 mod source;
+mod stamps;
+mod sums;
+mod tally;
+mod titles;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,25 +22,30 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use file::{Model, Read, Row};
-pub use fit::{Fit, GOOD_GEH, Volumes};
+pub use fit::{Fit, GOOD_GEH, Volumes, share};
+pub use screenlines::Crossing;
 use serde::{Deserialize, Serialize};
 use sites::Sites;
 pub use sites::links_at;
 pub use source::CountsFile;
+pub use tally::{Flow, MOST_HOURS_JUDGED, by_road_and_hour, grouped, hourly_total, once_each};
 use tidewarp::hash::mix;
 use tidewarp::{Scenario, Time};
 use tidewarp_import::reading::{is_told_from_cars, lists};
-use tidewarp_import::{Errors, InputError, Place, TripCounts};
+use tidewarp_import::{BadName, Errors, InputError, Place, TripCounts};
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{Class, Classes, VehicleKind};
 
-use crate::names::roads_of;
+use crate::names::{links_named, roads_of};
 
-const HOUR_MS: f64 = 3_600_000.0;
+const HOUR: Time = 3_600_000;
+const HOUR_MS: f64 = HOUR as f64;
 const QUARTER_MS: Time = 900_000;
 const DAY: Time = 86_400_000;
+/// Stands for the period of a count that has none. It holds all real ones.
+const WHOLE_RUN: Range<Time> = 0..1 << 40;
 /// So many hours are taken for a whole day.
 const DAY_HOURS: f64 = 16.0;
 
@@ -48,8 +58,8 @@ pub struct Counts {
     #[serde(skip)]
     notes: Vec<String>,
     /// The links that each screenline crosses, whether or not they have counts.
-    #[serde(skip)]
-    pub(crate) screenlines: BTreeMap<String, BTreeSet<u32>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    screenlines: BTreeMap<String, BTreeSet<u32>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,8 +84,8 @@ pub struct Count {
     pub vehicles: f64,
     pub weight: f64,
     pub is_held_out: bool,
-    /// Whether it only adds up others.
-    is_a_sum: bool,
+    /// Whether it only adds up others, and is kept for its screenline's sake.
+    pub is_a_sum: bool,
 }
 
 impl Count {
@@ -99,6 +109,20 @@ impl Count {
 
     pub fn hours(&self) -> f64 {
         self.period.as_ref().map(hours_of).or(self.run_hours).unwrap_or(1.0)
+    }
+
+    fn times(&self) -> Range<Time> {
+        self.period.clone().unwrap_or(WHOLE_RUN)
+    }
+
+    /// How many links it counts, for how long.
+    fn extent(&self) -> u64 {
+        self.links.len() as u64 * (self.times().end - self.times().start)
+    }
+
+    /// Where it was made, and of which vehicles.
+    fn subject(&self) -> (BTreeSet<u32>, Option<String>) {
+        (self.links.iter().copied().collect(), self.class.as_ref().map(|class| class.to_lowercase()))
     }
 
     /// It is taken on vehicles an hour.
@@ -131,7 +155,6 @@ impl Counts {
             count.is_held_out = first_fitted.is_none_or(|&first| draw(count) < first);
         }
         ensure!(counts.all.iter().any(Count::is_fitted), "{file}: every count is held out");
-        counts.add_sums();
         Ok(counts)
     }
 
@@ -146,8 +169,16 @@ impl Counts {
         let lasts_a_day = hours_of(&roads.span) >= DAY_HOURS;
         let departures = LazyCell::new(|| departures(scenario, roads));
         let knows_class = |name: &str| classes_named(name, &BTreeSet::new(), roads) != Classes::NONE;
+        let links_among = |names| {
+            let found = links_named(roads, names).into_iter();
+            found
+                .filter(|(_, links)| !matches!(links, Err(BadName::Unknown(_))))
+                .map(|(name, _)| name)
+                .collect()
+        };
+        let (knows_class, links_among) = (&knows_class, &links_among);
         let model =
-            Model { has_classes, knows_class: &knows_class, lasts_a_day, departures: &|| departures.clone() };
+            Model { has_classes, knows_class, links_among, lasts_a_day, departures: &|| departures.clone() };
         let Read { mut rows, reading, mut warnings } = file::read(source, &model, &mut errors)?;
         warnings.extend(leave_out_other_hours(&mut rows, roads, &model));
         let sites = Sites::of(&rows, roads);
@@ -156,6 +187,8 @@ impl Counts {
             let is_needed = row.vehicles.is_some() || row.screenline.is_some() || row.lane.is_some();
             if is_needed { errors.keep(site) } else { site.ok() }
         }));
+        let unusable = leave_out_half_roads(&mut rows, &found);
+        warnings.extend(unusable.clone());
         let place = |row: &Row, site: &Option<(String, Vec<Link>)>| {
             let (link_id, links) = match site {
                 Some((name, links)) => (name.clone(), Vec::from_iter(links.iter().map(|link| link.id))),
@@ -217,14 +250,15 @@ impl Counts {
         let mut all =
             Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
         errors.finish()?;
-        warnings.extend(directions::leave_out_sums(&mut all, &Place::whole(&source.path)));
+        warnings.extend(sums::leave_out(&mut all, &Place::whole(&source.path)));
         let read = reading.in_words(&source.name()).into_iter().map(|line| format!("read: {line}"));
         let notes = read.chain(warnings.iter().map(|warning| format!("warning: {warning}"))).collect();
         let [start, end] = [model.hours(roads).start, model.hours(roads).end].map(format_clock);
         ensure!(
             !all.is_empty(),
-            "{}: there are no counts in it for the modelled hours, {start}-{end}",
-            source.path.display()
+            "{}: there are no counts in it for the modelled hours, {start}-{end}{}",
+            source.path.display(),
+            unusable.map(|warning| format!("; {warning}")).unwrap_or_default()
         );
         Ok((
             Self { all, expansion: roads.expansion(), notes, screenlines },
@@ -232,28 +266,13 @@ impl Counts {
         ))
     }
 
-    /// One for each screenline, period and class that links of it were counted in.
-    fn add_sums(&mut self) {
-        let mut sums = BTreeMap::<_, Count>::new();
-        for count in self.all.iter().filter(|count| count.screenline.is_some() && !count.link_id.is_empty()) {
-            let key = (
-                count.screenline.clone(),
-                count.period.clone().map(|it| [it.start, it.end]),
-                count.class.clone(),
-            );
-            let none = || Count {
-                link_id: String::new(),
-                links: Vec::new(),
-                vehicles: 0.0,
-                is_a_sum: true,
-                ..count.clone()
-            };
-            let sum = sums.entry(key).or_insert_with(none);
-            sum.links.extend(&count.links);
-            (sum.vehicles, sum.is_held_out) =
-                (sum.vehicles + count.vehicles, sum.is_held_out && count.is_held_out);
-        }
-        self.all.extend(sums.into_values());
+    /// `modelled` has a figure for each count.
+    pub fn flows(&self, modelled: &[f64]) -> Vec<Flow> {
+        self.all
+            .iter()
+            .zip(modelled)
+            .map(|(count, &modelled)| Flow { count: count.clone(), modelled })
+            .collect()
     }
 }
 
@@ -267,6 +286,10 @@ pub fn road_draws(roads: &Roads) -> impl Fn(&Count) -> u64 {
         let draws = ids.map(|id| id.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))));
         draws.into_iter().fold(0, u64::wrapping_add)
     }
+}
+
+fn holds(outer: &Range<Time>, inner: &Range<Time>) -> bool {
+    outer.start <= inner.start && inner.end <= outer.end
 }
 
 fn hours_of(period: &Range<Time>) -> f64 {
@@ -323,6 +346,26 @@ fn leave_out_other_hours(rows: &mut Vec<Row>, roads: &Roads, model: &Model) -> O
     })
 }
 
+/// A divided road's other carriageway has nodes of its own, so nothing says which it is. Gives a warning.
+fn leave_out_half_roads(rows: &mut [Row], found: &[Option<(String, Vec<Link>)>]) -> Option<String> {
+    let mut names = Vec::new();
+    for (row, (name, links)) in
+        rows.iter_mut().zip(found).filter_map(|(row, site)| Some((row, site.as_ref()?)))
+    {
+        if directions::direction_of(row).is_some_and(|it| directions::names_two_ways(&it))
+            && links.iter().all(|link| link.from == links[0].from && link.from != link.to)
+            && row.vehicles.take().is_some()
+        {
+            names.push(name);
+        }
+    }
+    let (first, number) = (names.first()?, names.len());
+    Some(format!(
+        "not used: counts of both directions on a link with no way back, such as `{first}`: {number}. If the road is one-way, leave the \
+         direction blank. If it is divided, give each carriageway its own count, or count the two as a screenline"
+    ))
+}
+
 /// All classes of that kind which are not `counted` apart on the same links, or else the class of that name.
 fn classes_named(name: &str, counted: &BTreeSet<String>, roads: &Roads) -> Classes {
     let kinds = [("cars", VehicleKind::Car), ("trucks", VehicleKind::Truck), ("buses", VehicleKind::Bus)];
@@ -359,7 +402,7 @@ fn check_period(row: &Row, roads: &Roads, model: &Model) -> Result<bool, InputEr
         |period: &Range<Time>| !period.is_empty() && period.start < start && period.end - period.start <= DAY;
     // Few trips leave at night, so the last hour of the model's day may have none.
     let has_the_next_day =
-        |period: &Range<Time>| (model.departures)().end + HOUR_MS as Time >= period.end.min(start) + DAY;
+        |period: &Range<Time>| (model.departures)().end + HOUR >= period.end.min(start) + DAY;
     let is_an_edge_then = |time: Time| is_edge(time) || is_edge(time + DAY);
     match &row.period {
         Some(period)

@@ -4,8 +4,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tidewarp::Time;
 use tidewarp_import::reading::{Reading, Role, names};
-use tidewarp_import::{Table, parse_span, parse_time_of_day};
+use tidewarp_import::{Table, parse_span, parse_time_of_day, split_date};
 
+use super::columns::Columns;
 use super::file::Row;
 use super::lanes::Occasion;
 use super::source::Times;
@@ -23,10 +24,16 @@ fn names_an_occasion(heading: &str) -> bool {
         || (has_word(heading, "stations") && !has_word(heading, "parts of a count"))
 }
 
-pub fn occasions(table: &Table, columns: &[usize], rows: &[Row]) -> Vec<Occasion> {
+pub fn occasions(
+    table: &Table,
+    Columns { others: columns, dated, .. }: &Columns,
+    rows: &[Row],
+) -> Vec<Occasion> {
     let occasion = |(other, &at): (usize, &usize)| {
-        let (heading, has_dates) =
-            (table.heading(Some(at)), rows.iter().any(|row| is_a_date(&row.others[other])));
+        let (heading, has_dates) = (
+            table.heading(Some(at)),
+            Some(at) == *dated || rows.iter().any(|row| is_a_date(&row.others[other])),
+        );
         // One lane of a count may be imputed, and the others measured.
         let is_named = names_an_occasion(heading) && !heading.contains("source");
         (is_named || has_dates)
@@ -35,11 +42,13 @@ pub fn occasions(table: &Table, columns: &[usize], rows: &[Row]) -> Vec<Occasion
     columns.iter().enumerate().filter_map(occasion).collect()
 }
 
-/// Suggests a role for the first such column. `columns` are those of the rows' `others`.
-pub fn doubt(table: &Table, columns: &[usize], rows: &[Row], reading: &mut Reading, times: &mut Times) {
+/// Suggests a role for the first such column.
+pub fn doubt(table: &Table, all: &Columns, rows: &[Row], reading: &mut Reading, times: &mut Times) {
+    let (columns, is_dated) = (&all.others, |other: usize| Some(all.others[other]) == all.dated);
     let heading = |other: usize| table.heading(Some(columns[other]));
-    let unstated =
-        Vec::from_iter((0..columns.len()).filter(|&other| !reading.columns[columns[other]].is_stated));
+    let unstated = Vec::from_iter(
+        (0..columns.len()).filter(|&other| !reading.columns[columns[other]].is_stated && !is_dated(other)),
+    );
     let mut doubt = |other: usize, problem: &str, role: Role| {
         let entry = &mut reading.columns[columns[other]];
         (entry.role, entry.doubt) = (role, Some(format!("the column `{}` {problem}", entry.name)));
@@ -77,8 +86,9 @@ pub fn doubt(table: &Table, columns: &[usize], rows: &[Row], reading: &mut Readi
 
     let mut firsts = HashMap::new();
     for row in rows.iter().filter(|row| row.vehicles.is_some()) {
-        let is_an_occasion =
-            |&other: &usize| names_an_occasion(heading(other)) || is_a_date(&row.others[other]);
+        let is_an_occasion = |&other: &usize| {
+            is_dated(other) || names_an_occasion(heading(other)) || is_a_date(&row.others[other])
+        };
         let occasion =
             Vec::from_iter((0..columns.len()).filter(is_an_occasion).map(|other| &row.others[other]));
         let first = *firsts.entry((row.subject(), &row.lane, occasion)).or_insert(row);
@@ -96,7 +106,7 @@ pub fn doubt(table: &Table, columns: &[usize], rows: &[Row], reading: &mut Readi
 /// A time of day, or a whole hour such as `7`.
 pub fn start_of(cell: &str) -> Option<Time> {
     let hour = cell.parse::<Time>().ok().filter(|&hour| hour <= 24 && cell.len() < 3);
-    hour.map(|hour| hour * 3_600_000).or_else(|| parse_time_of_day(cell))
+    hour.map(|hour| hour * 3_600_000).or_else(|| parse_time_of_day(split_date(cell).1))
 }
 
 /// The least time between these starts, or an hour if they are further apart.

@@ -2,28 +2,15 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use tidewarp::LpId;
 use tidewarp_import::{BadName, InputError, Place};
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
 
+use super::directions::{AGAINST, ALONG, direction_of, eighths, is_surely_one_way, is_whole_road, one_way};
 use super::file::Row;
 use crate::names::links_named;
 
-const BOTH_WAYS: [&str; 10] = [
-    "both",
-    "all",
-    "total",
-    "twoway",
-    "2way",
-    "bothways",
-    "combined",
-    "bothdirections",
-    "alldirections",
-    "bidirectional",
-];
-/// From the first of a row's nodes to the second, and back.
-const ALONG: [&str; 4] = ["ab", "atob", "forward", "fwd"];
-const AGAINST: [&str; 5] = ["ba", "btoa", "reverse", "rev", "backward"];
 /// A road that runs more than 60 degrees off a direction may be signed either way.
 const LEAST_COSINE: f64 = 0.5;
 const NODES_FIX: &str = "give the nodes that the vehicles drove from and to, as from_node_id and to_node_id";
@@ -34,6 +21,10 @@ pub struct Sites<'a> {
     by_ends: HashMap<Ends, Vec<Link>>,
     /// The single directions that the rows give for each id and pair of nodes.
     directions: HashMap<(Option<String>, Ends), HashSet<String>>,
+    /// By the ends of the links whose rows have a direction.
+    ways_back: HashMap<[LpId; 2], Vec<Link>>,
+    /// The directions that some link has while its way back has another.
+    opposed: HashSet<String>,
 }
 
 type Ends = [Option<String>; 2];
@@ -61,16 +52,30 @@ impl<'a> Sites<'a> {
         for row in rows {
             directions.entry((row.link_id.clone(), row.ends.clone())).or_default().extend(one_way(row));
         }
-        Self {
-            roads,
-            directions,
-            by_id: links_named(roads, rows.iter().filter_map(|row| row.link_id.clone())),
-            by_ends,
+        let by_id = links_named(roads, rows.iter().filter_map(|row| row.link_id.clone()));
+        let (ways_back, opposed) = Default::default();
+        let mut sites = Self { roads, directions, by_id, by_ends, ways_back, opposed };
+        let mut labels = HashMap::<_, HashSet<_>>::new();
+        for row in rows.iter().filter(|row| row.direction.is_some()) {
+            if let Ok((_, links)) = sites.named(row) {
+                labels.entry([links[0].from, links[0].to]).or_default().extend(one_way(row));
+            }
         }
+        for link in
+            roads.links().filter(|link| link.from != link.to && labels.contains_key(&[link.to, link.from]))
+        {
+            sites.ways_back.entry([link.to, link.from]).or_default().push(link);
+        }
+        for (&[from, to], own) in &labels {
+            let others =
+                labels.get(&[to, from]).filter(|others| !others.is_empty() && others.is_disjoint(own));
+            sites.opposed.extend(own.iter().filter(|_| others.is_some()).cloned());
+        }
+        sites
     }
 
-    /// A name for the report, and the links.
-    pub fn find(&self, row: &Row) -> Result<(String, Vec<Link>), InputError> {
+    /// The links of a row's id, or else of its nodes; and those of them that fit its nodes, of which there are some.
+    fn named(&self, row: &Row) -> Result<(&[Link], Vec<Link>), InputError> {
         let road = match &row.link_id {
             Some(id) => {
                 self.by_id[id].as_ref().map_err(|bad| row.place.clone().error(bad, "correct the link_id"))?
@@ -85,17 +90,23 @@ impl<'a> Sites<'a> {
                 .all(|(given, own)| given.is_none() || *given == own)
         };
         links.retain(fits);
-        let Some(&first) = links.first() else {
+        if links.is_empty() {
             let [from, to] = row.ends.each_ref().map(|end| end.as_deref().unwrap_or("?"));
             let link = row.link_id.as_ref().map(|id| format!(" `{id}`")).unwrap_or_default();
             return Err(row
                 .place
                 .clone()
                 .error(format!("no link{link} runs from {from} to {to}"), NODES_FIX));
-        };
-        let direction = direction_of(row);
+        }
+        Ok((road, links))
+    }
+
+    /// A name for the report, and the links.
+    pub fn find(&self, row: &Row) -> Result<(String, Vec<Link>), InputError> {
+        let (road, mut links) = self.named(row)?;
+        let (first, direction) = (links[0], direction_of(row));
         match direction.as_deref() {
-            Some(both) if BOTH_WAYS.contains(&both) => links = self.either_way(&first, row, road),
+            Some(both) if is_whole_road(both) => links = self.either_way(&first, row, road),
             // The nodes only name the road then.
             Some(along) if ALONG.contains(&along) && row.ends != [None, None] => {}
             Some(back) if AGAINST.contains(&back) && row.ends != [None, None] => {
@@ -115,6 +126,14 @@ impl<'a> Sites<'a> {
                 {
                     // One link has one direction, so some of these rows are for another.
                     links.clear();
+                } else if self.ways_back.contains_key(&[first.from, first.to])
+                    && !is_surely_one_way(direction)
+                    && one_way(row).is_none_or(|own| !self.opposed.contains(&own))
+                {
+                    let given = row.direction.as_deref().unwrap_or_default();
+                    let problem = format!("cannot tell whether the direction `{given}` is one way or both");
+                    let fix = "write `both`, or leave it blank if only the link's own direction was counted";
+                    return Err(row.place.clone().error(problem, fix));
                 }
             }
             None => {}
@@ -167,39 +186,18 @@ impl<'a> Sites<'a> {
         if row.link_id.is_some() && road.iter().any(|other| other.from != link.from) {
             return road.into();
         }
-        let back = self.roads.links().filter(|other| (other.from, other.to) == (link.to, link.from));
-        road.iter().copied().chain(back.filter(|_| link.from != link.to)).collect()
+        road.iter().chain(self.ways_back.get(&[link.from, link.to]).into_iter().flatten()).copied().collect()
     }
 
     /// Of the angle between a link and a direction such as `nb` or `southwest`.
     fn cosine(&self, link: &Link, direction: &str) -> Option<f64> {
-        let letters = abbreviated(direction);
-        let points = ["e", "ne", "n", "nw", "w", "sw", "s", "se"];
-        let eighths = points.iter().position(|point| *point == letters.trim_end_matches('b'))?;
+        let eighths = eighths(direction)?;
         // Nodes that have no coordinates are only laid out in a diagram.
         let [from, to] =
             [link.from, link.to].map(|end| self.roads.position(end).map(|_| self.roads.location(end)));
         let bearing = f64::atan2(to?[1] - from?[1], to?[0] - from?[0]);
         Some((bearing - eighths as f64 * std::f64::consts::FRAC_PI_4).cos())
     }
-}
-
-fn direction_of(row: &Row) -> Option<String> {
-    row.direction.as_ref().map(|text| {
-        // Alone or before a number, a minus is a direction.
-        let has_letters = text.contains(char::is_alphabetic);
-        text.to_lowercase().replace(|letter| has_letters && " -_>→".contains(letter), "")
-    })
-}
-
-fn one_way(row: &Row) -> Option<String> {
-    direction_of(row).filter(|direction| !BOTH_WAYS.contains(&direction.as_str())).as_deref().map(abbreviated)
-}
-
-fn abbreviated(direction: &str) -> String {
-    [("north", "n"), ("south", "s"), ("east", "e"), ("west", "w"), ("bound", "b")]
-        .iter()
-        .fold(direction.to_owned(), |text, (word, letter)| text.replace(word, letter))
 }
 
 fn ends_of(link: &Link, roads: &Roads) -> Ends {

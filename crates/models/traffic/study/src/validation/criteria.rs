@@ -2,10 +2,10 @@
 
 use tidewarp_import::reading::{names, words_of};
 
-use super::flows::{Flow, Flows, Sum};
+use super::error;
+use super::flows::{Flows, Sum};
 use super::journeys::JourneyTime;
-use super::{error, share};
-use crate::counts::geh;
+use crate::counts::{Fit, Flow, geh, hourly_total, share};
 
 const TAG: &str = "TAG M3.1";
 const TOOLBOX: &str = "FHWA microsimulation";
@@ -79,13 +79,14 @@ impl Criterion {
 
 pub fn judge(flows: &Flows, journeys: &[JourneyTime], gap: Option<f64>) -> Vec<Criterion> {
     let [main, held_out] = flows.of_links();
-    let share_of = |flows: &[&Flow], test: fn(&Flow) -> bool| share(flows.iter().map(|flow| test(flow)));
+    let share_of =
+        |flows: &[&Flow], test: fn(&Flow) -> Option<bool>| share(flows.iter().copied().filter_map(test));
     let error_of = |flows: &[&Flow]| {
-        let sum = Sum::of("all", "", flows);
-        error(sum.modelled, sum.counted)
+        let [modelled, counted] = hourly_total(flows.iter().copied());
+        error(modelled, counted)
     };
-    let hourly = |figure: fn(&Flow) -> f64| main.iter().map(|flow| figure(flow) / flow.count.hours()).sum();
-    let total_geh = (!main.is_empty()).then(|| geh(hourly(|it| it.modelled), hourly(|it| it.count.vehicles)));
+    let [modelled, counted] = hourly_total(main.iter().copied().filter(|flow| flow.is_hourly()));
+    let total_geh = main.iter().any(|flow| flow.is_hourly()).then(|| geh(modelled, counted));
     let screenlines =
         share(flows.sums.iter().filter(|it| it.by == "screenline").map(Sum::is_a_good_screenline));
     let timely = share(journeys.iter().map(JourneyTime::passes));
@@ -101,13 +102,7 @@ pub fn judge(flows: &Flows, journeys: &[JourneyTime], gap: Option<f64>) -> Vec<C
         ("fhwa_total", TOOLBOX, "The sum of all counts", Target::Within(0.05), error_of(&main)),
         ("fhwa_total_geh", TOOLBOX, "The GEH of that sum", Target::Under(4.0), total_geh),
         ("fhwa_journeys", TOOLBOX, of_journeys, MOST, timely),
-        (
-            "fhwa_r2",
-            REGIONAL,
-            "R² of modelled and counted",
-            Target::Over(0.88),
-            Sum::of("all", "", &main).fit.r2,
-        ),
+        ("fhwa_r2", REGIONAL, "R² of modelled and counted", Target::Over(0.88), Fit::of_flows(&main).r2),
     ];
     let general = general.map(|(key, source, what, target, value)| Criterion {
         key,
@@ -122,7 +117,7 @@ pub fn judge(flows: &Flows, journeys: &[JourneyTime], gap: Option<f64>) -> Vec<C
         what: format!("The sum on {name}"),
         target: Target::Within(most),
         value: error_of(&Vec::from_iter(
-            main.iter().copied().filter(|it| road_type(&it.group) == Some(name)),
+            main.iter().copied().filter(|it| road_type(it.group()) == Some(name)),
         )),
     });
     general.into_iter().chain(of_types).collect()

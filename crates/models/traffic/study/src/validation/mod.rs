@@ -6,7 +6,6 @@ mod journeys;
 mod link_times;
 mod outputs;
 mod page;
-mod screenlines;
 
 use anyhow::Result;
 use criteria::Criterion;
@@ -143,10 +142,4 @@ impl Validation {
 /// As a share of what was observed, unless that is nothing.
 fn error(modelled: f64, observed: f64) -> Option<f64> {
     (observed > 0.0).then(|| (modelled - observed) / observed)
-}
-
-fn share(outcomes: impl Iterator<Item = bool>) -> Option<f64> {
-    let (good, all) =
-        outcomes.fold((0_u32, 0_u32), |(good, all), is_good| (good + u32::from(is_good), all + 1));
-    (all > 0).then(|| f64::from(good) / f64::from(all))
 }

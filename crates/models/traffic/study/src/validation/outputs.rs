@@ -8,11 +8,13 @@ use tidewarp::report::replace;
 use tidewarp::{Exit, Folder, Time};
 use tidewarp_import::{as_text, csv_table};
 use tidewarp_model::format_clock;
+use tidewarp_report::Roads;
 use tidewarp_results::Writer;
 
-use super::flows::{Flow, Sum};
+use super::flows::Sum;
 use super::journeys::JourneyTime;
 use super::{Criterion, Validation, error};
+use crate::counts::Flow;
 
 const RECORD: &str = "validation.json";
 
@@ -90,7 +92,7 @@ impl Validation {
             Sheet::new(
                 "counts",
                 "link_id,street,group,from,to,count,modelled,percent,geh,passes,screenline,held_out",
-                self.flows.all.iter().map(flow_row),
+                self.flows.all.iter().map(|flow| flow_row(flow, &self.roads)),
             ),
             Sheet::new(
                 "summary",
@@ -125,14 +127,14 @@ fn percent(modelled: f64, observed: f64) -> Option<f64> {
     error(modelled, observed).map(|error| 100.0 * error)
 }
 
-fn flow_row(flow @ Flow { count, modelled, street, group }: &Flow) -> Value {
+fn flow_row(flow @ Flow { count, modelled }: &Flow, roads: &Roads) -> Value {
     let ((from, to), percent) = (clocks(count.period.as_ref()), percent(*modelled, count.vehicles));
     let (geh, passes, screenline) =
         (flow.geh(), flow.passes(), count.screenline.as_deref().unwrap_or_default());
     json!([
         count.link_id,
-        street,
-        group,
+        flow.street(roads),
+        flow.group(),
         from,
         to,
         count.vehicles,

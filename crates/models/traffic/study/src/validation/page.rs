@@ -6,9 +6,10 @@ use serde_json::{Value, json};
 use tidewarp_report::{Roads, street_names};
 use tidewarp_traffic::Link;
 
-use super::flows::{Flow, Sum};
+use super::flows::Sum;
 use super::journeys::JourneyTime;
 use super::{Criterion, Validation};
+use crate::counts::Flow;
 use crate::page;
 
 /// Those of the greatest capacity.
@@ -53,12 +54,12 @@ impl Validation {
     }
 
     fn counts(&self, links: &HashMap<u32, Link>, screenlines: Vec<Value>) -> Value {
-        let row = |flow @ Flow { count, modelled, street, .. }: &Flow| {
+        let row = |flow @ Flow { count, modelled }: &Flow| {
             let is_a_line = count.link_id.is_empty();
-            let link = count.links.first().and_then(|link| links.get(link)).filter(|_| !is_a_line);
+            let link = flow.road().and_then(|link| links.get(&link));
             json!({
                 "link_id": count.screenline.as_ref().filter(|_| is_a_line).unwrap_or(&count.link_id),
-                "street": street,
+                "street": flow.street(&self.roads),
                 "period": count.period,
                 "counted": count.vehicles,
                 "modelled": modelled,
@@ -69,7 +70,7 @@ impl Validation {
             })
         };
         let [main, held_out] = self.flows.of_links();
-        let main = if main.is_empty() { Vec::from_iter(&self.flows.all) } else { main };
+        let main = if main.is_empty() { Vec::from_iter(&self.flows.judged) } else { main };
         let Sum { fit, counted, modelled, .. } = Sum::of("all", "", &main);
         json!({
             "judged": fit.counts,

@@ -26,7 +26,7 @@ use numbers::{Evidence, Number};
 pub use parquet_text::ParquetText;
 pub use remainder::{Remainders, unused_columns};
 pub use stated_units::{Price, Term};
-pub use times::{parse_span, parse_time_of_day};
+pub use times::{parse_span, parse_time_of_day, split_date};
 pub use totals::Sum;
 
 pub struct Table {

@@ -1,0 +1,67 @@
+//! Counts that only add up others: a road beside its directions, or an hour beside its quarters.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tidewarp_import::Place;
+use tidewarp_import::reading::{Claim, Entry, Role, Sums};
+
+use super::Count;
+use super::tally::cover;
+
+/// Takes them out, or their traffic would weigh double. One that is not the sum is a count of its own. Gives warnings.
+pub fn leave_out(counts: &mut Vec<Count>, place: &Place) -> Vec<String> {
+    let line = |count: &Count| count.screenline.clone().filter(|_| count.link_id.is_empty());
+    // The positions of each road's and period's days. The least extensive come first, so that no sum is taken for a part.
+    let mut alike = BTreeMap::<_, Vec<usize>>::new();
+    for (at, count) in counts.iter().enumerate() {
+        alike
+            .entry((count.extent(), count.subject(), line(count), count.times().start))
+            .or_default()
+            .push(at);
+    }
+    // The means over their days of those that are no sums, by their first link.
+    let mut kept = HashMap::<_, Vec<Count>>::new();
+    let (mut is_spare, mut sums, mut others) = (vec![false; counts.len()], 0, 0);
+    for ((_, (links, class), line, _), days) in alike {
+        let vehicles = days.iter().map(|&at| counts[at].vehicles).sum::<f64>() / days.len() as f64;
+        let whole = Count { vehicles, ..counts[days[0]].clone() };
+        let near = links.iter().filter_map(|&link| kept.get(&(link, class.clone(), line.clone()))).flatten();
+        let within = near.filter(|part| part.links.iter().all(|link| links.contains(link)));
+        let parts = cover(within, links.len(), &whole.times());
+        match parts {
+            Some(parts) if is_their_sum(vehicles, parts.iter().map(|part| part.vehicles), place) => {
+                for &at in &days {
+                    let (screenline, is_a_sum) = (counts[at].screenline.clone(), &mut counts[at].is_a_sum);
+                    *is_a_sum = true;
+                    // A screenline that lacks its parts still needs it.
+                    is_spare[at] = screenline.is_none() || parts.iter().all(|it| it.screenline == screenline);
+                }
+                sums += days.len();
+            }
+            parts => {
+                others += parts.map_or(0, |_| days.len());
+                kept.entry((whole.links[0], class, line)).or_default().push(whole);
+            }
+        }
+    }
+    let mut is_spare = is_spare.into_iter();
+    counts.retain(|_| is_spare.next() == Some(false));
+    let warnings = [
+        ("not used: counts that only add up shorter periods, or their road's directions", sums),
+        (
+            "counts that are not the sum of their shorter periods or directions, and are kept beside them",
+            others,
+        ),
+    ];
+    warnings.iter().filter(|it| it.1 > 0).map(|(what, number)| format!("{what}: {number}")).collect()
+}
+
+fn is_their_sum(whole: f64, parts: impl Iterator<Item = f64>, place: &Place) -> bool {
+    let figures = Vec::from_iter([whole].into_iter().chain(parts));
+    let mut entries = vec![Entry::new("", Role::VEHICLES, place.clone()); figures.len()];
+    let mut claims = vec![Claim::Settled; figures.len()];
+    claims[0] = Claim::Total(vec![(1..figures.len()).collect()]);
+    Sums::new(figures.iter().map(|&figure| vec![(0, figure)]).collect(), true).check(&mut entries, &claims);
+    figures.iter().all(|&figure| figure == 0.0)
+        || entries[0].role.vehicles().is_some_and(|it| !it.total_of.is_empty())
+}
