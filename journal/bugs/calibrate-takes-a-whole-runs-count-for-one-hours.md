@@ -6,6 +6,6 @@
 
 **The cause.** Only a study's reading of counts noted how long the run's trips took to leave.
 
-**The fix.** Both readings note it, and a calibration keeps it with its counts.
+**The fix.** Since `2f2159c0`, which release 0.7 has, both readings note it, and a calibration keeps it with its counts.
 
 **The test.** `a_calibration_and_a_validation_give_a_count_of_the_whole_run_one_geh`, in `crates/cli/tests/end_to_end/stated_counts.rs`.
