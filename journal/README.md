@@ -5,7 +5,7 @@ guesses. The figures are those of the day on which the entry was written. [ARCHI
 the decisions fit together, and [performance.md](../docs/evidence/performance.md) has the present figures.
 
 [`bugs`](bugs) has one file for each bug that was fixed after `bd93a2d`, or is still open: how it showed, its cause, the fix, its test and what the fix cost.
-The open ones are listed under the [known issues](../docs/known-issues.md#open-bugs). [leads](leads.md) says what became of each suspicion that had no reproducer.
+The open ones are listed under the [known issues](../README.md#known-issues), and [known-bugs-list](known-bugs-list.md) says how that list was made. [leads](leads.md) says what became of each suspicion that had no reproducer.
 
 ## The engine
 

@@ -10,7 +10,7 @@ records each campaign with the commit that it tested, so older entries describe 
 ## The present results
 
 [promises.md](promises-checked.md) has the latest result for each promise, and every check from outside since `bd93a2d`, with its failures.
-The bugs that are open are under the [known issues](../docs/known-issues.md).
+The bugs that are open are under the [known issues](../README.md#known-issues).
 
 The last check from outside was of `dcf5206`. It had seven storms, 28 stories, the small cases of most promises, and the whole main job, which kept its pinned digests through killed workers, a killed coordinator, a pause and a lost disk.
 Five more storms, two stories and the upgrades were then played at `e7cab94`. In none of those was a saved row lost or wrong, and no GVT fell. These failed:

@@ -11,7 +11,7 @@ Misses are in bold. Several targets about being right were narrowly missed, and 
 | Disks and folders of 0.5 and 0.6 open whole | 202 checks, and none failed |
 | 100,000 fresh seeds pass | **Five failed,** none with a wrong row. Two bugs are [open](bugs/five-seeds-of-thirty-thousand.md#five-more-from-100000) |
 | The engine and cluster have 1,800 fewer lines than 55,964 | **About 59,300.** Traffic grew from 50,809 to about 69,700 |
-| Tables are read as stated, or refused with a draft | Built. Two testers tried 253 files of their own. Most of the misreadings that they found are mended, and the rest are [listed](../docs/known-issues.md#open-bugs) |
+| Tables are read as stated, or refused with a draft | Built. Two testers tried 253 files of their own. Most of the misreadings that they found are mended, and the rest are [listed](../README.md#known-issues) |
 | The 1,900 lines that guess become 1,100 | **About 3,600** when last counted |
 
 ## Studies and verdicts
@@ -82,5 +82,5 @@ Misses are in bold. Several targets about being right were narrowly missed, and 
 | target | measured |
 |---|---|
 | All tests in 15 minutes from a warm build | **21 minutes,** beside other work |
-| Every open bug has a test that is expected to fail | **Nine of 23 have none.** [The list](../docs/known-issues.md#open-bugs) says which |
+| Every open bug has a test that is expected to fail | **Nine of 23 have none.** [The list](../README.md#known-issues) says which |
 | One cluster rig in Python, and one in Rust | **Not done** |

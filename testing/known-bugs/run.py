@@ -18,13 +18,16 @@ HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parents[1]
 VERDICTS = {0: "not seen", 1: "shows"}
 # Python also exits with 1 when the reproducer itself breaks.
-TRACEBACK = re.compile(r"^Traceback .*\n(?: .*\n)+\S.*\Z", re.M)
+TRACEBACK = re.compile(r"^Traceback .*\n(?: .*\n)+(\S.*)", re.M)
+# A busy machine can cause these in a sound reproducer.
+IMPATIENCE = re.compile(r"Timeout|ConnectionRe(set|fused)Error")
 
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="bugs or groups; by default all")
     parser.add_argument("--steady", action="store_true", help="only those that can fail the tests")
+    parser.add_argument("--control", action="store_true", help="leave each trigger out, so that none should show")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="reproducers at a time")
     parser.add_argument("--seconds", type=float, default=3600, help="what has not ended after this long is untested")
     return parser.parse_args()
@@ -60,14 +63,21 @@ def choose(names, only_steady):
     return sorted(chosen, key=lambda bug: not is_steady(bug))
 
 
-def reproduce(bug, variables, deadline):
+def judge(code, said, must_show):
+    if errors := TRACEBACK.findall(said):
+        return "BROKEN" if must_show and not any(map(IMPATIENCE.search, errors)) else "untested"
+    return "GONE" if must_show and code == 0 else VERDICTS.get(code, "untested")
+
+
+def reproduce(bug, is_control, variables, deadline):
     """Gives the verdict, and the reproducer's last words."""
     if time.monotonic() >= deadline:
         return "untested", "there was no time left"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch, tempfile.TemporaryFile() as log:
         files = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
         variables = {**variables, "TMPDIR": scratch}
-        process = subprocess.Popen([bug / "repro"], cwd=PROJECT, env=variables, start_new_session=True, **files)
+        command = [bug / "repro", *["--control"] * is_control]
+        process = subprocess.Popen(command, cwd=PROJECT, env=variables, start_new_session=True, **files)
         try:
             code = process.wait(deadline - time.monotonic())
         except subprocess.TimeoutExpired:
@@ -78,8 +88,7 @@ def reproduce(bug, variables, deadline):
             process.wait()
         log.seek(0)
         said = log.read().decode(errors="replace").strip()
-    verdict = "untested" if TRACEBACK.search(said) else VERDICTS.get(code, "untested")
-    return "GONE" if verdict == "not seen" and is_steady(bug) else verdict, said.rsplit("\n", 1)[-1][:200]
+    return judge(code, said, is_steady(bug) and not is_control), said.rsplit("\n", 1)[-1][:200]
 
 
 def main():
@@ -90,7 +99,7 @@ def main():
 
     def report(bug):
         began = time.monotonic()
-        verdict, said = reproduce(bug, variables, deadline)
+        verdict, said = reproduce(bug, options.control, variables, deadline)
         print(f"{verdict:8} {time.monotonic() - began:4.0f} s  {bug.name}: {said}", flush=True)
         return verdict
 
@@ -98,7 +107,9 @@ def main():
         counts = Counter(pool.map(report, choose(options.names, options.steady)))
     print(f"Of the known bugs, {counts['shows']} show, {counts['not seen']} were not seen, and {counts['untested']} are untested.")
     if counts["GONE"]:
-        sys.exit(f"{counts['GONE']} are gone. Give each a test of its own, and delete its folder and its row in docs/known-issues.md.")
+        sys.exit(f"{counts['GONE']} are gone. Give each a test of its own, and delete its folder and its link in README.md.")
+    if counts["BROKEN"]:
+        sys.exit(f"{counts['BROKEN']} ended with a traceback. Run each by itself to see why.")
 
 
 if __name__ == "__main__":

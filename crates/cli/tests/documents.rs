@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+use pulldown_cmark::{Event, HeadingLevel, Options, Parser, Tag, TagEnd};
 
 const FOLDERS: [&str; 8] =
     ["benchmarks", "crates", "docs", "examples", "journal", "scenarios", "scripts", "testing"];
@@ -100,25 +100,36 @@ fn every_link_and_path_leads_somewhere() {
     assert!(broken.is_empty(), "these lead nowhere:\n{}", broken.join("\n"));
 }
 
-/// The text and the target of the link in the last cell of each row of a page's tables.
-fn last_links(page: &Path) -> Vec<(String, PathBuf)> {
+/// What stands under a page's second-level heading, up to the next.
+fn section(page: &Path, title: &str) -> Vec<Event<'static>> {
+    let events = events(page);
+    let is_heading =
+        |event: &Event| matches!(event, Event::Start(Tag::Heading { level: HeadingLevel::H2, .. }));
+    let found = events.split(is_heading).find(|it| it.first() == Some(&Event::Text(title.into())));
+    found.unwrap_or_else(|| panic!("{} has no section called {title}", page.display())).to_vec()
+}
+
+/// The text and the target of each link in the last cell of each row of a section's tables.
+fn last_links(page: &Path, title: &str) -> Vec<(String, PathBuf)> {
     let (mut links, mut row) = (Vec::new(), String::new());
-    let (mut link, mut is_in_link) = (None, false);
-    for event in events(page) {
+    let (mut cell, mut is_in_link) = (Vec::new(), false);
+    for event in section(page, title) {
         match event {
             Event::Start(Tag::TableRow) => row.clear(),
-            Event::Start(Tag::TableCell) => link = None,
+            Event::Start(Tag::TableCell) => cell.clear(),
             Event::Start(Tag::Link { dest_url, .. }) => {
                 let target = page.with_file_name(dest_url.split('#').next().unwrap());
-                (link, is_in_link) = (Some((String::new(), target.canonicalize().unwrap_or(target))), true);
+                cell.push((String::new(), target.canonicalize().unwrap_or(target)));
+                is_in_link = true;
             }
             Event::End(TagEnd::Link) => is_in_link = false,
-            Event::Text(text) => match &mut link {
+            Event::Text(text) => match cell.last_mut() {
                 Some((name, _)) if is_in_link => *name += &text,
                 _ => row += &text,
             },
             Event::End(TagEnd::TableRow) => {
-                links.push(link.take().unwrap_or_else(|| panic!("this does not link to its test: {row}")));
+                assert!(!cell.is_empty(), "this does not link to its test: {row}");
+                links.append(&mut cell);
             }
             _ => {}
         }
@@ -144,11 +155,14 @@ fn tests_of_known_bugs() -> BTreeSet<(String, PathBuf)> {
 #[test]
 fn the_known_issues_are_the_bugs_that_have_a_test() {
     // A bug with no test links to a document, which says what was seen.
-    let rows = last_links(&root().join("docs/known-issues.md")).into_iter();
-    let listed: BTreeSet<_> = rows.filter(|(_, file)| file.extension().is_none_or(|it| it != "md")).collect();
+    let open = last_links(&root().join("README.md"), "Known issues");
+    let unmendable = last_links(&root().join("docs/known-issues.md"), "What no design can mend");
+    let links = open.into_iter().chain(unmendable);
+    let listed: BTreeSet<_> =
+        links.filter(|(_, file)| file.extension().is_none_or(|it| it != "md")).collect();
     let tests = tests_of_known_bugs();
     let strays: Vec<_> = tests.symmetric_difference(&listed).collect();
-    assert!(strays.is_empty(), "these lack a test, or a row in docs/known-issues.md: {strays:#?}");
+    assert!(strays.is_empty(), "these lack a test, or a link in the README's known issues: {strays:#?}");
 }
 
 #[test]
