@@ -22,6 +22,7 @@ mod priorities;
 mod rarities;
 mod regressions;
 mod relays;
+mod retreats;
 mod seeds;
 mod storms;
 mod upgrades;

@@ -15,12 +15,14 @@ use tidewarp_worker::{Assignment, Frame, Host, Notice, Rest, Stamp, Worker, Work
 const STEP: Time = 100;
 const STEPS: Time = 50;
 
+/// Its clock gains so many milliseconds each time that it is read.
+pub struct TickingHost<const MS: u64>(pub Duration);
 /// Every visit takes a whole slice.
-struct SlowHost(Duration);
+type SlowHost = TickingHost<1>;
 
-impl Host for SlowHost {
+impl<const MS: u64> Host for TickingHost<MS> {
     fn now(&mut self) -> Duration {
-        self.0 += Duration::from_millis(1);
+        self.0 += Duration::from_millis(MS);
         self.0
     }
 
@@ -73,7 +75,7 @@ fn with_no_pacing_a_worker_still_sends_its_events_after_every_step() {
         workers_beside: 0,
         is_wary: false,
     };
-    let mut host = SlowHost(Duration::ZERO);
+    let mut host: SlowHost = TickingHost(Duration::ZERO);
     let mut worker = Worker::new(assignment, &catalog, &mut host).unwrap();
     let pace = Pace { step: STEP, window: 1, slack: 0 };
     let poll = Poll {

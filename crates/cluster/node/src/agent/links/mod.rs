@@ -3,6 +3,9 @@
 //! Each agent sends on connections that it dialled, one for each [`Lane`]. A message that cannot be sent is
 //! dropped, never kept for later, and the state machine is told so.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, Once};
@@ -279,6 +282,7 @@ impl Outbound {
             self.heard_from.mark_unchanged();
         }
         loop {
+            let known = *self.heard_from.borrow();
             let dialled = self.dial().await;
             let is_refused =
                 dialled.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
@@ -301,6 +305,8 @@ impl Outbound {
                     first = None;
                     loss
                 }
+                // The machine has come back meanwhile, and what is queued may be for its new process.
+                Err(_) if self.heard_from.borrow().is_some_and(|it| known != Some(it)) => continue,
                 // A dial ahead of need loses nothing by failing.
                 Err(error) => first.take().map(|_| error),
             };
