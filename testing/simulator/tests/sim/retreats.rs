@@ -160,16 +160,18 @@ fn any_other_retreats_before_gvt_has_stopped_at_it() {
 #[test]
 fn one_retreat_is_enough_to_go_on() {
     let mut driven = overdrawn();
-    driven.round(50, WINDOW);
+    driven.round(0, WINDOW);
     assert!(driven.worker.position() > LOUD.start, "it is still at {}", driven.worker.position());
 }
 
 #[test]
 fn a_short_reach_is_given_up_as_soon_as_there_is_room() {
     let (mut driven, mut gvt) = (overdrawn(), 50);
-    while gvt < LOUD.end {
-        driven.round(gvt, WINDOW);
-        gvt = driven.worker.position();
+    for _ in 0..20 {
+        gvt = driven.round(gvt, WINDOW).earliest.min(LOUD.end);
+        if gvt == LOUD.end {
+            break;
+        }
     }
     driven.round(gvt, WINDOW);
     assert_eq!(driven.worker.position(), gvt + WINDOW);
