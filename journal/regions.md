@@ -104,6 +104,8 @@ Waits at origins beyond the region are now replayed too. Without them a region's
 
 ## The guard
 
+This formula was last in `5bfc0b4b`. [An audit by the simulator](region-audit.md) has replaced it, and keeps its tests of chance.
+
 Two regions agree, and are both wrong, if what matters lies beyond both. Seven bugs were of that kind. A rule for which links are strained had missed each of them in another way, so the guard instead reckons hours: for each queue beyond the
 region, what the region's last routes would do to everyone in it. That is the price which failed above as a correction. As a guard it may be far too large, since all that follows is a larger region, in which others do move.
 

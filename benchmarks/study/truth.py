@@ -27,8 +27,6 @@ from numpy.typing import NDArray
 BAND_ROWS, BLOCK_KM = 8, 0.21
 HOUR_MS = 3.6e6
 RIGHT_SHARE = 0.1
-# The margin is from the spread between the means of successive iterations, since one is much like the next. Each seed gives so many.
-BLOCKS = 2
 # Student's 97.5% points, from one degree of freedom up.
 STUDENT = [12.71, 4.30, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26, 2.23]
 
@@ -97,7 +95,7 @@ def main() -> None:
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--program", default="target/release/tidewarp")
     parser.add_argument("--intersections", type=int, default=2_000_000, help="the city's")
-    parser.add_argument("--seeds", type=int, default=2)
+    parser.add_argument("--seeds", type=int, default=3, help="two at least")
     parser.add_argument("--iterations", type=int, default=24)
     parser.add_argument("--km", type=float, default=25, help="about 24 minutes' drive")
     parser.add_argument("--only-sum", action="store_true", help="leaves the comparison as it is")
@@ -120,10 +118,10 @@ def main() -> None:
     area_of, count = areas(options.intersections, texts, options.km), len(texts) + 1
     by_seed = [savings(folder, seed, area_of, count) for seed in range(1, options.seeds + 1)]
     counted = min(map(len, by_seed))
-    if counted < BLOCKS:
-        raise SystemExit(f"a seed has had only {counted} of the iterations that count")
-    blocks = (block for of_seed in by_seed for block in np.array_split(np.array(of_seed[:counted]), BLOCKS))
-    means = np.array([block.mean(axis=0) for block in blocks])
+    if not counted:
+        raise SystemExit("a seed has had none of the iterations that count")
+    # An area's offset by chance lasts through all of a seed's iterations, so only the seeds are independent.
+    means = np.array([np.mean(of_seed[:counted], axis=0) for of_seed in by_seed])
     student = STUDENT[min(len(means) - 1, len(STUDENT)) - 1]
     truths, margins = means.mean(axis=0), student * means.std(axis=0, ddof=1) / math.sqrt(len(means))
 

@@ -6,8 +6,8 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Jams, Loading, Replanning,
-    Response, Strain, Stretch,
+    Admission, Audit, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Jams, Loading,
+    Replanning, Response, Stretch,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -27,8 +27,8 @@ fn main() -> ExitCode {
         .with::<Cordon<Imported>>()
         .with::<Jams<City>>()
         .with::<Jams<Imported>>()
-        .with::<Strain<City>>()
-        .with::<Strain<Imported>>()
+        .with::<Audit<City>>()
+        .with::<Audit<Imported>>()
         .with::<Replanning<City>>()
         .with::<Replanning<Imported>>()
         .with::<Response<City>>()

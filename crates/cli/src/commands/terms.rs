@@ -27,7 +27,7 @@ pub struct Options {
     #[arg(long, value_name = "MINUTES", value_parser = clap::value_parser!(u32).range(0..=1440))]
     region: Option<u32>,
     /// Nothing is doubled that would bring a project's work to more than N iterations of the whole network, counted in links
-    /// driven [default: 50 billion links, and four times the first seeds and iterations]
+    /// driven [default: 70 billion links, and four times the first seeds and iterations]
     #[arg(long, value_name = "N")]
     budget: Option<u32>,
     /// For the study of a sample: makes a quick estimate on the sample alone, and no verdict on all the trips

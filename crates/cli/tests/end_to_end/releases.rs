@@ -183,7 +183,10 @@ fn unfinished_ones_are_carried_on(release: &str) {
         };
         let done = ids();
         let verified = rig.ok(&format!("verify {out}"));
-        assert!(verified.contains("taken as given"), "{verified}");
+        // Its comparisons had another method, but its studies can still be repeated.
+        let said =
+            if release.contains("5bfc0b4b") { "runs so far have the digests" } else { "taken as given" };
+        assert!(verified.contains(said), "{verified}");
         rig.start(&format!("resume {out}")).exits_with(0).says("by the present method");
         let edition =
             |out: &str| rig.json(&format!("{out}/final/run.json"))["scenario"]["model_version"].clone();

@@ -2,6 +2,7 @@
 //!
 //! `DRAWN_SEEDS=1000..1500` draws other cases than the usual ones, and `--nocapture` shows each.
 
+mod audits;
 mod bans;
 mod borrowing;
 mod clones;

@@ -22,7 +22,7 @@ const REGION: usize = 2;
 /// A link has a queue if it was ever delayed for so long. A region reaches so many times as far along those, to take in their causes.
 const QUEUE_MS: u32 = 60_000;
 const ALONG_QUEUES: u32 = 4;
-/// A region reaches this part as far from a [strained](crate::strain) link as from the project.
+/// A region reaches this part as far from a place that failed an [audit](crate::audit) as from the project.
 const STRAINED_PART: u32 = 4;
 /// A worker can attend to its agent only between events.
 const TRIPS_IN_AN_EVENT: usize = 4096;
@@ -50,7 +50,7 @@ enum Task {
 struct Extent {
     /// The ends of the links that a project changes.
     around: Vec<LpId>,
-    /// Those of the links that it strained in smaller regions.
+    /// The places that failed the audits of earlier regions.
     strained: Vec<LpId>,
     reach_ms: u32,
     loading: EarlierRun,
@@ -60,7 +60,7 @@ struct Extent {
 }
 
 struct Drawn {
-    /// With the loading's mean time on each link.
+    /// With the loading's times, but with no lines at the region's own lights.
     router: Router,
     landmarks: Landmarks,
     /// Each intersection's time from the project in either direction, with queues shortened and strained links brought near.
@@ -191,10 +191,10 @@ impl Extent {
     fn drawn<N: BaseNetwork>(&self, roads: &Roads<N>) -> &Drawn {
         self.drawn.get_or_init(|| {
             let graph = Graph::new(roads);
-            let times = TravelTimes::means(&self.loading, &graph);
             let name = format!("distances {} {:?} {:?}", self.reach_ms, self.around, self.strained);
             let (distances, from_region) = graph.shelf.get(&name, &[&self.loading], || {
-                let empty_ms = |arc| graph.arc(arc).empty_ms;
+                let (times, empty_ms) =
+                    (TravelTimes::means(&self.loading, &graph), |arc| graph.arc(arc).empty_ms);
                 let has_queue =
                     |arc| times.marks(arc).any(|(_, ms)| ms >= empty_ms(arc).saturating_add(QUEUE_MS));
                 let shortened_ms = |arc| empty_ms(arc) / if has_queue(arc) { ALONG_QUEUES } else { 1 };
@@ -207,7 +207,10 @@ impl Extent {
                 let from_region = Self::spread(&graph, inside.map(|at| (0, at)), empty_ms);
                 (distances, from_region)
             });
-            Drawn { landmarks: graph.landmarks(), router: Router { graph, times }, distances, from_region }
+            // A link's mean would hide the long wait of a few who turn among many who do not.
+            let mut router = Router::read(&self.loading, graph);
+            router.graph.clear_lines_at(|at| distances[at as usize] <= self.reach_ms);
+            Drawn { landmarks: router.graph.landmarks(), router, distances, from_region }
         })
     }
 

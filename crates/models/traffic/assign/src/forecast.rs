@@ -190,11 +190,6 @@ pub struct Driven {
 }
 
 impl Driven {
-    /// What a plain point queue makes of the vehicles that are added: the change in the wait at the bin's end, given that at its start.
-    pub fn queue_change_ms(&self, before_ms: f32, added: f32) -> f32 {
-        self.change(Change { travel_ms: 0.0, queue_ms: before_ms }, added / GAIN).queue_ms
-    }
-
     /// At the bin's end, given that at its start and the vehicles that are added.
     pub fn change(&self, before: Change, added: f32) -> Change {
         let Self { delays_ms: [opening_ms, closing_ms], origin_wait_ms, headway_ms, volume } = *self;

@@ -13,7 +13,7 @@ use crate::runner::{Overseer, SideRunner};
 
 /// A region with more than this share of the links that are driven costs more than the whole network, once it is checked.
 const MOST_SHARE: f64 = 0.75;
-/// The strained links that the next region leaves out may add up to this share of the effect.
+/// The strained places that the next region leaves out may add up to this share of the effect.
 const SLIGHT_SHARE: f64 = 0.02;
 
 /// A region, or the whole network, with a project's branches there by seed.
@@ -37,21 +37,63 @@ pub struct Extent {
     /// What its project's runs call that.
     project: String,
     pub reach_ms: u32,
-    /// The ends of the links that the project strained in smaller regions.
+    /// The intersections at which the audits of earlier regions failed.
     strained: BTreeSet<u32>,
+    /// Whether the region before had the same reach.
+    is_second_try: bool,
+}
+
+/// The region that is being drawn for a project.
+pub enum Opening<'a> {
+    /// Its first, or one that its last will check.
+    Alone(Extent),
+    /// Its last has failed the audit, and so can check no other. This one will be checked by a new one.
+    Checked(Extent),
+    /// That new one, and the region that it will check.
+    Check(Extent, Box<Region<'a>>),
+}
+
+impl Opening<'_> {
+    /// With the place of its area, for a project that has had so many.
+    pub fn extent(&self, areas: usize) -> (&Extent, usize) {
+        match self {
+            Self::Alone(extent) | Self::Check(extent, _) => (extent, areas),
+            Self::Checked(extent) => (extent, areas + 1),
+        }
+    }
 }
 
 impl Extent {
     /// A project's first, which only checks the one of this reach.
     pub fn first(name: &str, reach_minutes: u32) -> Self {
-        Self { project: name.into(), reach_ms: reach_minutes * 30_000, strained: BTreeSet::new() }
+        Self {
+            project: name.into(),
+            reach_ms: reach_minutes * 30_000,
+            strained: BTreeSet::new(),
+            is_second_try: false,
+        }
     }
 
-    /// One of twice the reach, which also takes in the links that matter among these.
-    pub fn next(&self, beyond: &Beyond, effect_hours: f64) -> Self {
-        let strained = self.strained.iter().copied().chain(beyond.worst(SLIGHT_SHARE * effect_hours.abs()));
-        let reach_ms = self.reach_ms.saturating_mul(2).min(u32::MAX / 2);
-        Self { project: self.project.clone(), reach_ms, strained: strained.collect() }
+    /// It takes in the places that matter among those that the audit found. It has twice the reach, unless those alone may mend it.
+    pub fn next<'a>(&self, beyond: &Beyond, effect_hours: f64, has_failed: bool) -> Opening<'a> {
+        let worst = Vec::from_iter(beyond.worst(SLIGHT_SHARE * effect_hours.abs()));
+        let is_second_try = has_failed && !self.is_second_try && worst.iter().any(|it| it.is_beyond);
+        let next = Self {
+            project: self.project.clone(),
+            reach_ms: if is_second_try {
+                self.reach_ms
+            } else {
+                self.reach_ms.saturating_mul(2).min(u32::MAX / 2)
+            },
+            strained: self.strained.iter().copied().chain(worst.iter().map(|it| it.at)).collect(),
+            is_second_try,
+        };
+        if has_failed { Opening::Checked(next) } else { Opening::Alone(next) }
+    }
+
+    /// That of the region which checks it.
+    pub fn halved(&self) -> Self {
+        Self { reach_ms: self.reach_ms / 2, ..self.clone() }
     }
 
     /// For its runs. `area` is its place among the project's.
@@ -102,6 +144,10 @@ impl Region<'_> {
 }
 
 impl<'a> Area<'a> {
+    pub fn of(region: Region<'a>) -> Self {
+        Self { region: Some(region), project: Vec::new() }
+    }
+
     pub fn branches(&self) -> impl Iterator<Item = &Branch<'a>> {
         self.region.iter().flat_map(|region| &region.base).chain(&self.project)
     }

@@ -7,12 +7,15 @@
 use anyhow::{Context, Result};
 use tidewarp::note;
 
+use crate::beyond::Beyond;
+use crate::by_seed::BySeed;
 use crate::cases::{Cases, Stage};
 use crate::interval::Interval;
 use crate::margins::Lever;
-use crate::regions::{Area, Region};
+use crate::regions::{Area, Opening, Region};
 use crate::runner::Overseer;
-use crate::terms::Effort;
+use crate::standing::Cause;
+use crate::terms::{AUDIT_WORK, Effort};
 use crate::verdict::Verdict;
 
 /// What a project saves, as other projects see it.
@@ -45,7 +48,9 @@ impl<'a> Cases<'a> {
     pub fn decide(&mut self, overseer: &mut Overseer, is_clear: IsClear) -> Result<()> {
         for project in 0..self.trials.len() {
             if matches!(self.trials[project].stage, Stage::Iterating) && self.has_had_its_round(project) {
-                self.trials[project].reached = Some(self.trials[project].wanted);
+                let trial = &mut self.trials[project];
+                (trial.reached, trial.beyond) =
+                    (Some(trial.wanted), Beyond::of(&trial.audits, self.expansion));
                 let verdict = self.verdict_of(project)?;
                 let trial = &mut self.trials[project];
                 trial.rounds.push(Round {
@@ -78,28 +83,39 @@ impl<'a> Cases<'a> {
 
     /// For a project whose next region has been drawn under the first seed, which shows how large it is.
     pub fn open(&mut self, overseer: &mut Overseer, project: usize, region: Region<'a>) -> Result<()> {
-        let mut area = Area { region: Some(region), project: Vec::new() };
-        if area.region.as_ref().is_some_and(|it| it.is_most_of(self.terms.links() as f64 / self.expansion)) {
-            std::mem::take(&mut area).discard(overseer)?;
-        }
-        let trial = &self.trials[project];
-        let effort = Effort { area: trial.areas.len(), ..trial.wanted };
-        let work = self.work_of(std::slice::from_ref(&area), effort);
+        let is_most = region.is_most_of(self.terms.links() as f64 / self.expansion);
+        let trial = &mut self.trials[project];
+        let areas = match std::mem::replace(&mut trial.stage, Stage::Iterating) {
+            Stage::Opening(Opening::Check(_, checked)) => vec![Area::of(region), Area::of(*checked)],
+            _ if is_most => Area::of(region).discard(overseer).map(|()| vec![Area::default()])?,
+            Stage::Opening(Opening::Checked(extent)) => {
+                trial.stage = Stage::Opening(Opening::Check(extent.halved(), region.into()));
+                return Ok(());
+            }
+            _ => vec![Area::of(region)],
+        };
+        let (effort, work) = self.round_in(project, &areas);
         // The first region is only there to check the second.
-        if effort.area > 1 && !self.terms.affords(effort, trial.work + work) {
-            area.discard(overseer)?;
+        if effort.area > 1 && !self.terms.affords(effort, self.trials[project].work + work) {
+            areas.iter().try_for_each(|area| area.discard(overseer))?;
             self.trials[project].is_at_full_reach = true;
             return self.go_on_alone(overseer, project, self.verdict_of(project)?);
         }
-        self.enter(overseer, project, area)
+        self.enter(overseer, project, areas)
     }
 
-    /// Begins a project's round in a further area.
-    pub fn enter(&mut self, overseer: &mut Overseer, project: usize, area: Area<'a>) -> Result<()> {
-        let effort = Effort { area: self.trials[project].areas.len(), ..self.trials[project].wanted };
-        let work = self.work_of(std::slice::from_ref(&area), effort);
+    /// The effort and the work of a project's round in further areas.
+    fn round_in(&self, project: usize, areas: &[Area]) -> (Effort, f64) {
+        let trial = &self.trials[project];
+        let effort = Effort { area: trial.areas.len() + areas.len() - 1, ..trial.wanted };
+        (effort, self.work_of(areas, effort))
+    }
+
+    /// Begins that round. Its verdict will be of the last of them.
+    pub fn enter(&mut self, overseer: &mut Overseer, project: usize, areas: Vec<Area<'a>>) -> Result<()> {
+        let (effort, work) = self.round_in(project, &areas);
         let (title, all_trips) = (&self.trials[project].project.name, self.starts.first());
-        match area.region.as_ref().zip(all_trips) {
+        match areas.last().and_then(|area| area.region.as_ref()).zip(all_trips) {
             Some((region, all)) => note(format_args!(
                 "`{title}` is tried in a region of {} minutes, with {} of the {} trips",
                 f64::from(region.extent.reach_ms) / 60_000.0,
@@ -113,7 +129,7 @@ impl<'a> Cases<'a> {
             }
             None => {}
         }
-        self.trials[project].areas.push(area);
+        self.trials[project].areas.extend(areas);
         self.begin_round(overseer, project, effort, work)
     }
 
@@ -124,9 +140,12 @@ impl<'a> Cases<'a> {
     fn has_had_its_round(&self, project: usize) -> bool {
         let trial = &self.trials[project];
         let Effort { seeds, iterations, .. } = trial.wanted;
-        (trial.first_in_use()..trial.areas.len()).flat_map(|area| self.pair(project, area)).all(|case| {
-            case.len() >= seeds && case[..seeds].iter().all(|branch| branch.iterations().len() >= iterations)
-        })
+        let is_iterated =
+            (trial.first_in_use()..trial.areas.len()).flat_map(|area| self.pair(project, area)).all(|case| {
+                case.len() >= seeds
+                    && case[..seeds].iter().all(|branch| branch.iterations().len() >= iterations)
+            });
+        is_iterated && (!trial.is_audited() || trial.audits.len() >= seeds)
     }
 
     /// No figure that is still to come belongs before this.
@@ -165,7 +184,13 @@ impl<'a> Cases<'a> {
         let (title, Effort { area, seeds, iterations }) = (&trial.project.name, trial.wanted);
         match (lever, &trial.stage, &trial.areas[area].region) {
             (Lever::Reach, Stage::Resting(verdict), Some(Region { extent, .. })) => {
-                trial.stage = Stage::Opening(extent.next(&verdict.beyond, verdict.benefit().mean));
+                let has_failed = verdict.doubts.iter().any(|doubt| doubt.cause == Cause::FarBottleneck);
+                if has_failed {
+                    note(format_args!(
+                        "`{title}` has another effect among all the trips, so its region is drawn again"
+                    ));
+                }
+                trial.stage = Stage::Opening(extent.next(&trial.beyond, verdict.benefit().mean, has_failed));
                 return Ok(());
             }
             (Lever::Reach, ..) => unreachable!("only a region's reach is doubled"),
@@ -191,15 +216,20 @@ impl<'a> Cases<'a> {
         let links = trial.areas[effort.area].region.as_ref().map_or(self.terms.links(), Region::links);
         // Whatever was doubled, its longest line of new runs has as many iterations as it had before.
         trial.clock += trial.wanted.iterations as u64 * links.max(1);
+        if (effort.area, effort.iterations) != (trial.wanted.area, trial.wanted.iterations) {
+            trial.audits = BySeed::none();
+        }
         let was_in_use = trial.first_in_use();
         (trial.wanted, trial.work, trial.stage) = (effort, trial.work + work, Stage::Iterating);
         trial.areas[was_in_use..trial.first_in_use()].iter().try_for_each(|area| area.discard(overseer))
     }
 
     /// That of an effort in these areas, from its start.
-    fn work_of(&self, areas: &[Area], Effort { seeds, iterations, .. }: Effort) -> f64 {
+    fn work_of(&self, areas: &[Area], Effort { area, seeds, iterations }: Effort) -> f64 {
         let of_region = |region: &Region| self.terms.work_of((self.expansion * region.links() as f64) as u64);
         let of_iteration = areas.iter().map(|area| area.region.as_ref().map_or(1.0, of_region));
-        (2 * seeds * iterations) as f64 * of_iteration.sum::<f64>()
+        let is_audited = area > 0 && areas.last().is_some_and(|it| it.region.is_some());
+        let of_audit = if is_audited { AUDIT_WORK } else { 0.0 };
+        (2 * seeds) as f64 * (iterations as f64 * of_iteration.sum::<f64>() + of_audit)
     }
 }

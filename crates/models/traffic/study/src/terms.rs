@@ -15,12 +15,14 @@ pub(crate) const FIRST_ITERATIONS: usize = 20;
 const FIRST_REACH_MINUTES: u32 = 16;
 /// A network whose trips drive no more links than this can afford to be judged whole.
 const MOST_LINKS_JUDGED_WHOLE: u64 = 20_000_000;
-/// Without a budget, a project's runs may drive so many links, which takes about 30 core-hours. Its seeds and iterations
+/// Without a budget, a project's runs may drive so many links, which takes about 40 core-hours. Its seeds and iterations
 /// may grow only by this factor between them, since a small network would never come to that.
-const USUAL_BUDGET_LINKS: f64 = 50e9;
+const USUAL_BUDGET_LINKS: f64 = 70e9;
 const USUAL_GROWTH: usize = 4;
 /// An iteration reads the whole network however few its trips are, so it counts as this share of one that drives them all, at least.
 const LEAST_ITERATION: f64 = 0.01;
+/// What an audit takes for each case and seed, in iterations of all the trips. It drives them, and searches for only a sample.
+pub(crate) const AUDIT_WORK: f64 = 0.4;
 
 /// What the user asked for, and what the study had come to.
 #[derive(Serialize, Deserialize)]
@@ -62,7 +64,7 @@ pub struct Terms {
 /// What a project's verdict rests on.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
-    /// The place of its area among those that it has had. Each reaches twice as far as the one before.
+    /// The place of its area among those that it has had. A region reaches twice as far as the one before, which checks it.
     pub area: usize,
     pub seeds: usize,
     pub iterations: usize,

@@ -118,11 +118,9 @@ impl TurnQueues {
         self.turns.get(&turn)
     }
 
-    /// Each group's queue, as the turn that was made in most bins shows it.
-    pub fn by_group(&self) -> HashMap<Group, &GroupQueue> {
-        let mut turns = Vec::from_iter(&self.turns);
-        turns.sort_unstable_by_key(|(turn, queue)| (queue.bins.len(), turn.from, turn.to, turn.class));
-        turns.into_iter().map(|(_, queue)| (queue.group, queue)).collect()
+    /// The links that have lines.
+    pub fn arcs(&self) -> impl Iterator<Item = ArcId> {
+        self.longest_ms.keys().copied()
     }
 
     /// How long one more vehicle would stand behind those that came before it. Where each green is just full, that is far more

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use fixedbitset::FixedBitSet;
-use tidewarp_model::{EarlierRun, EarlierRuns, LpSet, Model, ModelSpec, Scenario, Table};
+use tidewarp_model::{EarlierRun, EarlierRuns, LpSet, Model, ModelSpec, Scenario};
 use tidewarp_rows::{RowDigest, digest_without_asides};
 use tidewarp_sequential::{Oracle, Sequential};
 
@@ -13,7 +13,7 @@ use super::on_kernel;
 use super::store::{Rows, Store};
 use crate::plans::Plans;
 use crate::roads::{BaseNetwork, Roads};
-use crate::{Admission, ChoosingLoading, FinishedRun, Reader, Replanning, Runner, Strain};
+use crate::{Admission, ChoosingLoading, FinishedRun, Replanning, Runner};
 
 /// Each of its runs has its name for an id.
 pub struct InnerRunner<N> {
@@ -80,9 +80,7 @@ impl<N: BaseNetwork> InnerRunner<N> {
 impl<N: BaseNetwork> Runner for InnerRunner<N> {
     fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> Result<FinishedRun> {
         let scenario = &Scenario { earlier_runs: EarlierRuns(Some(self.store.clone())), ..scenario };
-        if Strain::<N>::accepts(scenario) {
-            self.plan::<Strain<N>>(name, scenario, false)
-        } else if Replanning::<N>::accepts(scenario) {
+        if Replanning::<N>::accepts(scenario) {
             // Trips that share a tree are heard at their destination.
             let has_trees = scenario.root()?.get("replanning").get("has_trees").or(false).flag()?;
             self.plan::<Replanning<N>>(name, scenario, !has_trees)
@@ -97,11 +95,5 @@ impl<N: BaseNetwork> Runner for InnerRunner<N> {
 
     fn has_finished(&self, _: &str) -> bool {
         false
-    }
-}
-
-impl<N: BaseNetwork> Reader for InnerRunner<N> {
-    fn table_of(&mut self, run: &FinishedRun, _: &Table) -> Result<EarlierRun> {
-        Ok(EarlierRuns(Some(self.store.clone())).named(&run.id))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewarp_assign::{
     Admission, ChoosingLoading, Contraction, Cordon, FinishedRun, FirstPlans, Jams, Loading, Reader,
-    Replanning, Runner, Strain, Stretch,
+    Replanning, Runner, Stretch,
 };
 use tidewarp_model::{EarlierRun, EarlierRuns, Model, Scenario, Table};
 use tidewarp_rows::{AttachedRuns, attachment_key, digest_without_asides, encode_part, read_words};
@@ -89,7 +89,6 @@ impl Runner for Memory {
         let run = self.run_as::<Stretch<City>>(name, &scenario);
         let run = run.or_else(|| self.run_as::<Cordon<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Jams<City>>(name, &scenario));
-        let run = run.or_else(|| self.run_as::<Strain<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<FirstPlans<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Contraction<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Admission<City>>(name, &scenario));

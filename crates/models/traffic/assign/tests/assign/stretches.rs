@@ -31,7 +31,7 @@ fn last_plans(memory: &Memory, search: &Equilibrium) -> Vec<Vec<u64>> {
 
 #[test]
 fn stretches_give_the_rows_of_ordinary_runs() {
-    let (mut forks, mut strains, mut switches) = (0, 0, 0);
+    let (mut forks, mut switches) = (0, 0);
     for draw in 0..std::env::var("DRAWS").map_or(3, |draws| draws.parse().unwrap()) {
         // Short trips leave most of the town to lie dormant.
         let keys = [format!("seed={draw}"), format!("demand.mean_links={}", [4, 12, 30][draw as usize % 3])];
@@ -73,7 +73,7 @@ fn stretches_give_the_rows_of_ordinary_runs() {
             assert!(last_plans(&memory, &search) == last_plans(&plainly, &plain), "draw {draw}");
         }
         forks += u64::from(expected.tipped_ms.is_some());
-        (strains, switches) = (strains + expected.strains.len(), switches + right[3].switched);
+        switches += right[3].switched;
     }
-    assert!(forks > 0 && strains > 0 && switches > 0, "{forks} {strains} {switches}");
+    assert!(forks > 0 && switches > 0, "{forks} {switches}");
 }
