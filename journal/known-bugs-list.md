@@ -29,7 +29,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | Above 300 machines a loss goes unseen for 4 s | Open, with a test |
 | A disk that turns slow after a repair has chosen it sets that repair's pace | Listed |
 | A run that waits for a lost piece copies no other that takes over 3 s. A manifest that takes over 20 s to cross a link shows no progress. A piece that takes 40 s to read meets the time limit | Listed |
-| Two copies on one physical disk, or in one `--store`, count as two | Listed. It is documented, but the second promise speaks of two machines |
+| Two copies on one physical disk, or in one `--store`, count as two | Open, with a new reproducer. It is documented, but the second promise speaks of two machines |
 | The test of a folder that vanishes under a living agent failed once | Mended in `95dd9422`. A lost manifest had counted as a bad file for good |
 | A repair may replace the parts of two runs that `9ef12375` had mixed | Listed |
 
@@ -59,7 +59,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | An edit after the fifth host can split etcd. A host that is removed in an upgrade is not awaited | Each has a reproducer |
 | A stale ticket passes for current once in four thousand million times | Listed |
 | With neither a checksum nor a fingerprint left, `resume` passes damaged inputs, which only `verify` finds | Listed |
-| A store that answers 500 is said to have no room. A small run's `cpu_s` may count others' work | The first is listed. The second was [no bug any longer](stretches.md#memory-and-disk) |
+| A store that answers 500 is said to have no room. A small run's `cpu_s` may count others' work | Both were settled in `1360b38a`. The message now passes on what the disks report, and [no time counts twice](stretches.md#memory-and-disk) |
 | Machines trust each other, any holder of the token can delete any run, and agents follow symbolic links | Limits, all by design |
 
 ### Hangs and stops
@@ -101,8 +101,8 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | The balancer misses five of its six aims on a cluster | Listed, as measured |
 | The list of open bugs was not the one list | Mended by this change |
 | The campaigns in the evidence are older than the code | No bug of the program. [Each result](../docs/evidence/fault-tests.md#the-latest-results) names its commit |
-| After a power cut that destroys a piece's holders, its run is shown as finished until they are retired | Listed |
-| A stopped run's stream ends at the first piece that is out of reach, and after a lost record fewer rows may be on offer for a time | Listed |
+| After a power cut that destroys a piece's holders, its run is shown as finished until they are retired | Open, with a new reproducer |
+| A stopped run's stream ends at the first piece that is out of reach, and after a lost record fewer rows may be on offer for a time | Limits. A stream may have no gaps, and a cluster offers only what it can prove to be saved |
 | Backups that predate other machines, a wrong `--dead`, no GVT after a power cut, and no stop without a majority of etcd | [No design can mend them](../docs/known-issues.md#what-no-design-can-mend), and each has a reproducer. The third follows from our own rule that any disk may be an old one |
 | A deadlocked worker stalls a run until `--worker-timeout` | A limit, since only time can tell it from one that waits |
 
@@ -120,7 +120,7 @@ These have no reproducer unless the row says so. The review's other findings hav
 | ActivitySim's half-hours are taken for hours, and a period with no trips gets skims of empty roads | Seen. Each has a new reproducer |
 | TAG should take only the public budget's revenue off the costs, and US DOT discounts carbon at a lower rate | Listed. Both are from the reviewer's memory, since the full texts were not at hand |
 | S3 refuses a single copy of over 5 GB, which `adopt` uses. A killed agent leaves unfinished uploads | Listed |
-| The guide's systemd unit lacks `RestartPreventExitStatus=2`. Without control groups, an agent under Slurm takes the node's memory for its own | Listed |
+| The guide's systemd unit lacks `RestartPreventExitStatus=2`. Without control groups, an agent under Slurm takes the node's memory for its own | The first has a new reproducer, and the second is listed |
 
 ## Failing seeds
 
