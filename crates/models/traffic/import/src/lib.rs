@@ -59,7 +59,9 @@ pub use listed_trips::ListedTrip;
 pub use money::weigh_tolls;
 pub use network::{Imported, ImportedTraffic, check_for_route_choice};
 pub use options::Options;
-pub use other_demand::{AddedTrips, DroppedTrip, OtherDemand, SavedTables, TripChanges, added_trip};
+pub use other_demand::{
+    AddedTrips, DroppedTrip, OtherDemand, SavedTables, TripChanges, added_trip, serial_of_added,
+};
 pub use outline::Outline;
 pub use problem::{Errors, InputError, Located, Place};
 pub use provenance::Provenance;

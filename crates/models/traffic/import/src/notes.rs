@@ -7,6 +7,7 @@ use tidewarp_traffic::rules::Class;
 
 use crate::caveats::{Caveats, Guess, Unit};
 use crate::checks::Check;
+use crate::demand::Period;
 use crate::formats::demand_tables::DemandFile;
 use crate::formats::table::{DecimalMark, Remainders};
 use crate::listed_trips::ListedTrips;
@@ -40,7 +41,10 @@ pub struct Notes {
 #[derive(Debug, Default)]
 pub struct Zeros {
     pub classes: Vec<Class>,
-    pub has_periods: bool,
+    /// The times in which some class has none. `None` for one whose hours are not known.
+    pub periods: Vec<Option<Period>>,
+    /// Whether its rows are trips or moments, so that a time with no row may simply have no trips.
+    pub are_left_out: bool,
 }
 
 /// How the tables of demand were read.

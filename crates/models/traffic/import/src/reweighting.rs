@@ -151,9 +151,9 @@ impl ImportedTrips {
         let root = scenario.root()?;
         let mut settings = as_toml(&root)?;
         settings["files"][FILE_KEY] = COMPILED_FILE.into();
-        // The whole table of a sample has not been changed with it, and its own table is written as it was read.
+        // The whole table of a sample has not been changed with it.
         if let Some(network) = settings.get_mut("network").and_then(toml::Value::as_table_mut) {
-            network.retain(|key, _| !["all_trips", "demand_scale", "demand_options"].contains(&key));
+            network.remove("all_trips");
         }
         let notes = scenario.text.lines().take_while(|line| line.starts_with('#'));
         let notes = String::from_iter(notes.map(|line| format!("{line}\n")));

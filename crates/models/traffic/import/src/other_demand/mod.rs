@@ -1,6 +1,8 @@
 //! Another table of demand for an imported network, as the trips that it adds to the import's and those that it lacks.
 //! `journal/responding-demand.md` has the reasons.
 
+mod common_factor;
+mod coverage;
 mod pivot;
 mod saved;
 mod table;
@@ -13,10 +15,12 @@ use tidewarp_model::{LpId, Scenario, Time};
 use tidewarp_traffic::Settings;
 use tidewarp_traffic::rules::{ClassId, Classes};
 
-use self::pivot::{Known, holds};
+use self::coverage::Coverage;
+use self::pivot::Known;
 pub use self::saved::SavedTables;
 use self::saved::Terms;
-use self::table::{Setting, Table};
+use self::table::{Setting, Table, is_calibrated};
+use crate::clones::Clones;
 use crate::compiled::{Compiled, FIRST_ADDED_TRIP, FIRST_SKIPPED_TRIP, Unrouted};
 use crate::demand::Period;
 use crate::network::open;
@@ -78,6 +82,13 @@ pub fn added_trip(serial: u64, class: ClassId, classes: usize) -> Option<u32> {
     u32::try_from(number).ok().filter(|&number| number < FIRST_SKIPPED_TRIP)
 }
 
+/// What [`added_trip`] made this number of, if it is one of those.
+pub fn serial_of_added(trip: u32, classes: usize) -> Option<u32> {
+    (FIRST_ADDED_TRIP..FIRST_SKIPPED_TRIP)
+        .contains(&trip)
+        .then(|| (trip - FIRST_ADDED_TRIP) / classes.max(1) as u32)
+}
+
 /// A table as it was read.
 pub struct OtherDemand {
     pub changes: TripChanges,
@@ -86,6 +97,8 @@ pub struct OtherDemand {
     pub warnings: Vec<String>,
     /// How many of the added trips the import skipped for want of a route.
     pub unrouted: u64,
+    /// A class whose cells all differ from the imported table's by one factor, and that factor.
+    pub common_factor: Option<(String, f64)>,
 }
 
 impl OtherDemand {
@@ -99,7 +112,13 @@ impl OtherDemand {
         let root = scenario.root().map_err(|error| damaged(&error))?;
         let file = open(&root).map_err(|error| damaged(&error))?;
         let provenance = Provenance::read(&root).map_err(|error| damaged(&error))?;
-        let Settings { start, end, .. } = Settings::read(&root).map_err(|error| damaged(&error))?;
+        let settings @ Settings { start, end, .. } =
+            Settings::read(&root).map_err(|error| damaged(&error))?;
+        if Clones::read(&root, &file, &settings).map_err(|error| damaged(&error))?.exist() {
+            let fix =
+                "import the demand with --demand-scale in place of `network.clones`, or use --elasticity";
+            return Err(Place::whole(path).error("the study's trips have clones, which no table lists", fix));
+        }
         let (labels, zoning) = file.labels().map_err(|problem| damaged(&problem))?;
         let mut roads = file.roads().map_err(|problem| damaged(&problem))?;
         roads.name_nodes(labels.intersections.into_iter().map(|it| it.id));
@@ -112,7 +131,11 @@ impl OtherDemand {
             })?;
 
         let (terms, imported) = saved.and_then(|bytes| SavedTables::unpack(bytes, &file)).unzip();
-        let terms = terms.unwrap_or_else(|| Terms::noted_in(provenance));
+        let terms = match terms {
+            Some(terms) => terms,
+            None if base.map(is_calibrated).transpose()? == Some(true) => Terms::default(),
+            None => Terms::noted_in(provenance),
+        };
         let mut setting = Setting { roads, zones, span: hull(known.iter().map(|it| it.period)), terms };
         let mut base = base.map(|base| setting.read(base)).transpose()?;
         let before = match &mut base {
@@ -126,41 +149,36 @@ impl OtherDemand {
             );
             Place::whole(path).error(problem, "give the table that has no project, in the same form, as --base-demand")
         })?;
-        let Table { place, volumes, classes, has_empty_periods, mut reading, mut warnings } =
-            setting.read(path)?;
-        let imported =
-            hull(before.iter().filter(|_| base.is_none()).map(|it| it.period).chain([setting.span]));
+        let table = setting.read(path)?;
+        let all = hull(before.iter().map(|it| it.period).chain([setting.span]));
+        let coverage = Coverage::of(&table, &known, all);
+        let Table { place, volumes, classes, mut reading, mut warnings, .. } = table;
+        let imported = if base.is_none() { all } else { setting.span };
         check_times(&volumes, [imported, Period::new(start.min(LATEST)..end.min(LATEST))], &place)?;
 
-        let times =
-            hull(volumes.iter().chain(before.iter().filter(|_| has_empty_periods)).map(|it| it.period));
-        let is_covered = |class, period| classes.contains(&class) && holds(times, period);
         let mut before = pivot::in_periods_of(&volumes, before);
-        before.retain(|it| is_covered(it.class, it.period));
+        before.retain(|it| coverage.has(it.class, it.period));
         let (mut totals, mut others) = (vec![[0.0; 2]; Classes::MOST], 0);
         before.iter().for_each(|it| totals[usize::from(it.class)][1] += it.trips);
         for it in &known {
-            match is_covered(it.class, Period { start: it.depart, length: 0 }) {
+            match coverage.has(it.class, Period { start: it.depart, length: 0 }) {
                 true => totals[usize::from(it.class)][0] += 1.0,
                 false => others += 1,
             }
         }
         if others > 0 {
             warnings.push(format!(
-                "{} has only trips of {} in {times}, so the study's {others} other trips stay as they are.",
+                "{} has only trips of {}, so the study's {others} other trips stay as they are.",
                 file_name(path),
-                setting.names_of(&classes),
+                coverage.in_words(|class| setting.name_of(class)),
             ));
         }
         let [studied, listed] = [0, 1].map(|case| totals.iter().map(|it| it[case]).sum::<f64>());
         let mut scales = vec![1.0; Classes::MOST];
         if let Some(base) = &mut base {
             if let Some(&lacking) = classes.iter().find(|class| !base.classes.contains(class)) {
-                let problem = format!(
-                    "it has no trips of {}, and {} has",
-                    setting.names_of(&[lacking]),
-                    file_name(path)
-                );
+                let problem =
+                    format!("it has no trips of {}, and {} has", setting.name_of(lacking), file_name(path));
                 return Err(base.place.clone().error(problem, "give both tables the same classes"));
             }
             warnings.extend(base.warnings.drain(..).chain(check_total(
@@ -178,8 +196,10 @@ impl OtherDemand {
             (volumes.iter().map(|it| it.trips).sum(), if base.is_some() { "base" } else { "study" });
         warnings.extend(check_total([total, listed], &place, ["project", against])?);
 
+        let common_factor = base.is_none().then(|| common_factor::find([&before, &volumes])).flatten();
+        let common_factor = common_factor.map(|(class, factor)| (setting.name_of(class), factor));
         let (changes, unrouted) = pivot::changes(known, [before, volumes], &scales, &setting);
-        Ok(Self { changes, reading, warnings, unrouted })
+        Ok(Self { changes, reading, warnings, unrouted, common_factor })
     }
 }
 

@@ -45,7 +45,7 @@ struct Cell {
 }
 
 /// Whether the middle of the one period lies in the other.
-pub fn holds(outer: Period, inner: Period) -> bool {
+fn holds(outer: Period, inner: Period) -> bool {
     (outer.start..=outer.start + outer.length).contains(&(inner.start + inner.length / 2))
 }
 

@@ -7,7 +7,7 @@ use tidewarp_traffic::rules::{Class, ClassId, Rules};
 
 use super::saved::Terms;
 use crate::demand::Period;
-use crate::formats::demand_tables;
+use crate::formats::demand_tables::{self, DemandFile};
 use crate::notes::{Notes, file_name};
 use crate::od_table::{Volume, Zone};
 use crate::options::Options;
@@ -30,8 +30,10 @@ pub struct Table {
     pub volumes: Vec<Volume>,
     /// With those that it names and gives no trips.
     pub classes: Vec<ClassId>,
-    /// Whether it gives some period no trips, so that its times are more than those of its trips.
-    pub has_empty_periods: bool,
+    /// The times in which it gives some class no trips. `None` for one whose hours are not known.
+    pub empty_periods: Vec<Option<Period>>,
+    /// Whether its rows are trips or moments.
+    pub is_a_list: bool,
     pub reading: Vec<String>,
     pub warnings: Vec<String>,
 }
@@ -63,6 +65,7 @@ impl Setting {
         let mut table = demand_tables::read(&files, &options, &mut rules, &mut notes)?;
         terms.files = std::mem::take(&mut notes.reading.files);
         let mut classes = same_classes(&classes_of(&rules), &classes_of(&self.roads.rules), &place)?;
+        check_figures(&classes_of(&rules), &classes, &classes_of(&self.roads.rules), &terms.files, &place)?;
         if terms.takes_nodes_for_zones {
             table.take_nodes_for_zones();
         }
@@ -95,20 +98,53 @@ impl Setting {
             place,
             volumes,
             classes,
-            has_empty_periods: zeros.has_periods,
+            empty_periods: zeros.periods,
+            is_a_list: zeros.are_left_out,
             reading,
             warnings: doubts.chain(unused).collect(),
         })
     }
 
-    pub fn names_of(&self, classes: &[ClassId]) -> String {
-        let all = classes_of(&self.roads.rules);
-        Vec::from_iter(classes.iter().map(|&it| &*all[usize::from(it)].name)).join(" and ")
+    pub fn name_of(&self, class: ClassId) -> String {
+        classes_of(&self.roads.rules).swap_remove(class.into()).name
     }
 }
 
 fn classes_of(rules: &Rules) -> Vec<Class> {
     if rules.classes.is_empty() { vec![Class::named("car")] } else { rules.classes.clone() }
+}
+
+/// Both cases have the study's classes, so a list may not give one another size, occupancy or value of time. `ids` are the places
+/// of its `own` among the `known`.
+fn check_figures(
+    own: &[Class],
+    ids: &[ClassId],
+    known: &[Class],
+    files: &[DemandFile],
+    place: &Place,
+) -> Result<()> {
+    let figures = |class: &Class| [Some(class.size), Some(class.occupancy), class.value_of_time];
+    for (own, known) in own.iter().zip(ids.iter().map(|&id| &known[usize::from(id)])) {
+        for (at, key) in ["pce", "occupancy", "vot"].into_iter().enumerate() {
+            let stated = figures(own)[at].filter(|&it| files.iter().any(|file| file.figures[at] == Some(it)));
+            if let Some(stated) = stated.filter(|&it| figures(known)[at] != Some(it)) {
+                return Err(place.clone().error(
+                    format!("it gives `{}` a {key} of {stated}, and the study's class has another", own.name),
+                    "leave that out, since both cases must have the same classes. For other vehicles, import a class of their own",
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether it is the table that a calibration writes, or a list of that. It is of vehicles, at the study's own scale.
+pub fn is_calibrated(path: &Path) -> Result<bool> {
+    let has_factors = |file: &DemandFile| {
+        let table = crate::formats::table::Table::open(&file.path, &["o_zone_id"], None);
+        table.is_ok_and(|it| it.headings().eq(["o_zone_id", "d_zone_id", "class", "volume", "factor"]))
+    };
+    Ok(demand_tables::in_place_of(&[], path, &mut Notes::new(&[]))?.iter().any(has_factors))
 }
 
 /// For each of a table's classes, the network's.

@@ -262,3 +262,68 @@ fn zeros_end_their_trips_and_what_a_table_does_not_name_stays() {
         assert_eq!(found, [[10, 0], [0, 0]], "{all}");
     }
 }
+
+#[test]
+fn each_class_keeps_the_hours_that_a_table_lacks_and_loses_those_that_it_sets_to_zero() {
+    let hours = ["07:00-08:00", "08:00-09:00", "12:00-13:00", "16:00-17:00"];
+    let cells =
+        Vec::from_iter(["car", "truck"].into_iter().flat_map(|class| hours.map(|hour| (class, hour))));
+    let written = |volumes: &[Option<u64>]| {
+        let rows = cells
+            .iter()
+            .zip(volumes)
+            .filter_map(|((class, hour), it)| Some(format!("1,2,{class},{hour},{}\n", (*it)?)));
+        format!("o,d,class,period,trips\n{}", String::from_iter(rows))
+    };
+    for seed in 0..40 {
+        // A row is left out, is 0, or is as it was. Nobody's is left out in an hour in which the other class has a 0.
+        let mut own = Vec::from_iter(
+            (0..8).map(|at| [None, Some(0), Some(40), Some(40)][mix(8 * seed + at) as usize % 4]),
+        );
+        (own[0], own[7]) = (Some(40), Some(40));
+        for at in 0..8 {
+            own[at] = own[at].or((own[(at + 4) % 8] == Some(0)).then_some(40));
+        }
+        let import =
+            star().with("demand.csv", written(&[Some(40); 8])).with("own.csv", written(&own)).import(&[]);
+        let ended = 40 * own.iter().filter(|&&it| it == Some(0)).count() as u32;
+        if 3 * own.iter().flatten().sum::<u64>() >= 40 * own.iter().flatten().count() as u64 + 40 {
+            assert_eq!(totals(&import.other_demand("own.csv", None).unwrap()), [ended, 0], "{own:?}");
+        }
+    }
+}
+
+#[test]
+fn a_list_of_trips_lacks_only_a_long_time_in_which_the_study_has_many() {
+    let list = |hours: &[u32], minutes: std::ops::Range<u32>| {
+        let rows = hours.iter().flat_map(|hour| {
+            minutes.clone().map(move |it| format!("{hour}{it:02},1,2,{hour:02}:{it:02}:00\n"))
+        });
+        format!("trip_id,origin,destination,depart\n{}", String::from_iter(rows))
+    };
+    let import = star()
+        .with("demand.csv", list(&[7, 12, 16], 0..50))
+        .with("peaks.csv", list(&[7, 16], 0..50))
+        .with("gap.csv", list(&[7, 12, 16], 0..50).replace("1220,1,2,12:20:00\n", ""))
+        .import(&[]);
+    let found = ["peaks.csv", "gap.csv"].map(|name| totals(&import.other_demand(name, None).unwrap()));
+    assert_eq!(found, [[0, 0], [1, 0]]);
+}
+
+#[test]
+fn a_list_of_tables_may_not_change_a_class() {
+    let list = |keys: &str| format!("[[table]]\nfile = 'base.csv'\nclass = 'truck'\n{keys}\n");
+    let files = star()
+        .with("base.csv", table("trips", &everywhere(2.0)))
+        .with("demand.toml", list("pce = 2\nvot = 40"));
+    let changes = ["pce = 3", "vot = 50", "occupancy = 2", "pce = 2"];
+    let import = changes
+        .iter()
+        .zip(0..)
+        .fold(files, |files, (keys, at)| files.with(&format!("{at}.toml"), list(keys)))
+        .import(&[]);
+    let are_refused = [0, 1, 2, 3].map(|at| {
+        import.other_demand(&format!("{at}.toml"), None).is_err_and(|it| it.contains("same classes"))
+    });
+    assert_eq!(are_refused, [true, true, true, false]);
+}

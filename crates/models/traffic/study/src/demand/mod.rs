@@ -7,7 +7,7 @@ pub mod zones;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 pub use responder::Responder;
 use serde::{Deserialize, Serialize};
 use tidewarp::{Folder, Scenario, note};
@@ -123,8 +123,17 @@ impl OwnTrips {
              leave out --sample-only, or import the whole table"
         );
         let saved = Folder::at(&terms.study_folder).read(SavedTables::FILE)?;
-        let OtherDemand { mut changes, reading, warnings, unrouted } =
+        let OtherDemand { mut changes, reading, warnings, unrouted, common_factor } =
             OtherDemand::read(path, base, saved.as_deref(), scenario)?;
+        if let Some((class, factor)) = common_factor {
+            bail!(
+                "{}: nearly every pair of zones has {:.1}% of the study's trips of `{class}`, so the table seems to be at another \
+                 scale, or of another year. Give your model's table with no project as --base-demand. If the project itself \
+                 makes that change, give the table that was imported",
+                path.display(),
+                100.0 * factor
+            );
+        }
         let wanted = changes.added.iter().map(|it| u64::from(it.trips)).sum::<u64>();
         let (mut with_project, file) = (scenario.clone(), path.display().to_string());
         with_project.overrides.push(as_override(&project.changes)?);

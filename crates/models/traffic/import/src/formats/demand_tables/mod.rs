@@ -20,6 +20,7 @@ use tidewarp_traffic::rules::{Class, ClassId, Rules, VehicleKind};
 
 use super::input::{Folder, plain_name};
 use super::modes::Modes;
+use super::table::parse_span;
 use super::tntp;
 use crate::demand::Period;
 use crate::notes::{Notes, file_name};
@@ -96,6 +97,11 @@ impl DemandFile {
         trips
             .class(class)
             .ok_or_else(|| at.error(format!("`{name}` is one class too many"), "merge some classes"))
+    }
+
+    /// Of a period that is written out, or that it has a name for.
+    fn hours_of(&self, period: &str) -> Option<Period> {
+        parse_span(period).and_then(Period::checked).or(self.periods.get(&period.to_lowercase()).copied())
     }
 
     /// Its `[[table]]`, as a list beside the file would have it.
@@ -302,11 +308,11 @@ fn add(
     let zeros = &mut notes.reading.zeros;
     for Vehicles { class, period, .. } in empty.filter(|it| it.total_of.is_empty()) {
         zeros.classes.extend(class.as_ref().and_then(|name| file.modes.class(name).ok()));
-        zeros.has_periods |= period.is_some() || class.is_none();
+        zeros.periods.extend(period.as_ref().map(|name| file.hours_of(name)));
     }
     if trips.tables_total() * file.scale.unwrap_or(1.0) == 0.0 {
         zeros.classes.extend(file.modes.class(class_name).ok().filter(|_| !says.class));
-        zeros.has_periods = true;
+        zeros.periods.push((!says.when).then_some(period));
     }
     let total = (trips.tables_total() * 100.0).round() / 100.0;
     notes.reading.lines.extend(match &says.reading {

@@ -170,8 +170,8 @@ impl<'a> Survey<'a> {
             // Its other columns only describe the trips.
             Vec::from_iter(table.unread_columns()).into_iter().for_each(|at| _ = table.take(at));
         }
-        // By each time as it is written: whether any of its rows has trips.
-        let mut times = FxHashMap::<Box<str>, bool>::default();
+        // For a project's table: by a time as it is written, the other labels and the column, whether any row has trips.
+        let mut times = FxHashMap::<(String, Vec<u32>, usize), bool>::default();
         table.each_row(|row| {
             let [origin, destination] = ends.map(|(end, names_nodes)| {
                 let id = row.required_id(end)?;
@@ -214,12 +214,6 @@ impl<'a> Survey<'a> {
                     .count(volume, if self.lists_trips && self.weight.is_some() { volume } else { factor });
                 own.iter_mut().for_each(|(_, figure)| *figure *= factor);
             }
-            if let Some(time) = row.text(self.departures.column).filter(|_| !sure.is_empty()) {
-                match times.get_mut(time) {
-                    Some(has_trips) => *has_trips |= !own.is_empty(),
-                    None => _ = times.insert(time.into(), !own.is_empty()),
-                }
-            }
             others.look_at(row, volume);
             for (axis, name) in self.axes.iter_mut().zip(&mut names) {
                 *name = match axis.subject {
@@ -231,6 +225,16 @@ impl<'a> Survey<'a> {
                     _ => axis.label(row),
                 };
             }
+            if let Some(time) = row.id(self.departures.column).filter(|_| self.options.are_inherited) {
+                let time = row.text(self.departures.end).map_or(time.into(), |end| format!("{time}-{end}"));
+                let labels =
+                    self.axes.iter().zip(&names).filter(|(axis, _)| !matches!(axis.subject, Subject::Time));
+                let labels = Vec::from_iter(labels.map(|(_, &label)| label));
+                for at in sure.iter().map(|it| it.at) {
+                    *times.entry((time.clone(), labels.clone(), at)).or_default() |=
+                        own.iter().any(|it| it.0 == at as u32);
+                }
+            }
             for &(column, figure) in &own {
                 names[self.axes.len()] = column;
                 self.figures.add(&names, [origin.clone()?, destination.clone()?], figure, row.line());
@@ -238,8 +242,9 @@ impl<'a> Survey<'a> {
             Ok(())
         })?;
         table.check_total_rows(&Vec::from_iter(sure.iter().map(|volume| volume.at)))?;
-        notes.reading.zeros.has_periods |=
-            self.departures.are_given() && times.values().any(|has_trips| !has_trips);
+        let (zeros, empty) = (&mut notes.reading.zeros, times.iter().filter(|(_, has_trips)| !**has_trips));
+        zeros.periods.extend(empty.map(|((time, ..), _)| self.file.hours_of(time)));
+        zeros.are_left_out |= self.lists_trips || self.departures.key == "depart";
         notes.reading.copies = notes.reading.copies.max(self.expansion.copies());
         for volume in self.volumes.iter().filter(|volume| volume.is_tentative && leads[volume.at] < 0) {
             let entry = &mut self.columns[volume.at];
