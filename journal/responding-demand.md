@@ -15,7 +15,7 @@ The rule of a half needs both cases' costs for every pair of zones, and elastic 
 | The base is fixed, and the project responds to the study's costs | Not built. The study's drift would pass for a change in cost, and a project that does nothing would induce trips |
 | **Both cases respond to one set of usual costs, and each adds up what its own trips are worth** | Chosen. The surplus is a difference of two sums, so no case waits for another, one base serves a ranking, and an idle project gets exactly nothing |
 
-The surplus is the fall in the time and tolls that were really driven, plus the worth of the trips that only the project has, less that of those which only the base has. So the router's costs, which differ a little from the driven ones,
+[A later entry](sound-ratios.md) has the split of that worth into time and money. The surplus is the fall in the time and tolls that were really driven, plus the worth of the trips that only the project has, less that of those which only the base has. So the router's costs, which differ a little from the driven ones,
 touch only the changed trips. With no changed trips the figure is the old one to the last bit, and it takes no further run.
 A given trip is worth half its cost in each case, which each case adds by itself. An elastic one is worth the cost at which it would just be made.
 

@@ -54,6 +54,8 @@ def changes_by_seed(terms, folder, record):
                     rows = terms["crashes"].get(terms["types"].get(link_id), terms["crashes"]["all"])
                     crashes += vehicles * metres / MILE_M / 1e6 * sum(rate * cost for rate, cost in rows.values())
         own = speeds[speeds.seed == seed]
+        whole_kph = (360 * own.distance_dm // own.travel_ms.clip(lower=1)).rename("kph")
+        own = own.groupby(["case", "class", whole_kph])[["distance_dm", "travel_ms"]].sum().reset_index()
         km = own.distance_dm / 1e4 * np.where(own.case == "base", 1, -1)
         kph = 360 * own.distance_dm / own.travel_ms.clip(lower=1)
         for pollutant, grams_a_km in terms["rates"].items():
@@ -95,28 +97,38 @@ def records_in(folder):
     return [json.loads((folder / "comparison.json").read_text())]
 
 
+def in_service(rows, first, year):
+    """The share of a year in which the project is within its life."""
+    with_life = sum(capital for when, capital, _, life in rows if life and when <= first)
+    if sum(capital for when, capital, _, life in rows if not life and when <= year) >= with_life / 2:
+        return 1
+    ends = [max(when, first) + life for when, capital, _, life in rows if life and capital and when <= year]
+    return min(1, max(0, max(ends) - year))
+
+
 def appraise(terms, project):
     """A row of `appraisal.csv`, or `None` if a verdict was withheld."""
     first, last = terms["opening_year"], terms["opening_year"] + terms["years"] - 1
     modelled, pv = {year for _, year, _, _ in terms["runs"]}, defaultdict(float)
+    rows = terms["costs"][project]
     for folder, own_year, _, times in terms["runs"]:
         for record in (it for it in records_in(folder) if it["project"] == project):
             if record["effect"] == "unknown":
                 return None
             seeds = list(changes_by_seed(terms, folder, record))
             for year in range(first, last + 1):
-                weight = in_year(year, {it: float(it == own_year) for it in modelled})
+                weight = in_year(year, {it: float(it == own_year) for it in modelled}) * in_service(rows, first, year)
                 for item, amount in value_run(terms, record, seeds, year).items():
                     pv[item] += amount * times * weight * discount(terms, year)
 
-    rows = terms["costs"][project]
     for year, capital, _, life in rows:
         pv["capital"] += capital * discount(terms, year)
-        if life:
+        if life and (terms["rules"] == "usdot" or terms["years"] < 60):
             pv["residual"] += capital * max(0, 1 - (last + 1 - max(year, first)) / life) * discount(terms, last)
     for year in range(first, last + 1):
         stated = [(when, upkeep) for when, _, upkeep, _ in rows if when <= year and upkeep is not None]
-        pv["upkeep"] += sum(upkeep for when, upkeep in stated if when == max(stated)[0]) * discount(terms, year)
+        yearly = sum(upkeep for when, upkeep in stated if when == max(stated)[0])
+        pv["upkeep"] += yearly * in_service(rows, first, year) * discount(terms, year)
 
     benefits, cost = sum(pv[item] for item in BENEFITS), pv["capital"] + pv["upkeep"]
     if terms["rules"] == "usdot":

@@ -38,7 +38,7 @@ def write_csv(name, heading, rows):
 
 @pytest.fixture(scope="module")
 def region(town, tmp_path_factory):
-    """The town with types of road, cars and trucks: two rankings of unlike demand, and a comparison."""
+    """The town with types of road, cars and trucks: two rankings of unlike demand, and the second one's comparisons."""
     folder = tmp_path_factory.mktemp("region")
     network = shutil.copytree(town.path / "network", folder / "network")
     links = pd.read_csv(network / "link.csv")
@@ -56,24 +56,28 @@ def region(town, tmp_path_factory):
         tidewarp.rank(study, files, out=folder / name, **EFFORT)
     for number, file in enumerate(files):
         tidewarp.compare(study, file, out=folder / f"alone-{number}", **EFFORT)
+    tidewarp.compare(study, files[0], out=folder / "narrower", capacities=0.9, **EFFORT | {"iterations": 1})
     return folder
 
 
 def draw_terms(draw, region):
-    opening, years = draw.randint(2025, 2035), draw.randint(1, 60)
+    opening, years = draw.randint(2025, 2035), draw.choice([draw.randint(1, 59)] * 3 + [60])
 
     def some_years():
         return [opening - draw.randint(0, 6), *draw.sample(range(opening + 1, opening + 70), draw.randint(0, 2))]
 
     def some_costs():
+        # The first row builds it, and any after the opening cost less.
+        when = [draw.randint(opening - 4, opening), *(draw.randint(opening - 4, opening + years - 1) for _ in range(3))]
+        first = draw.randint(1, 99) * 10**5
         rows = [
             (
-                draw.randint(opening - 4, opening + years - 1),
-                draw.randint(1, 99) * 10**5,
+                year,
+                round(first * (draw.uniform(0.01, 0.08 if year == opening + 1 else 0.33) if year > opening else draw.uniform(1, 3))),
                 draw.choice([None, 0, draw.randint(-9, 99) * 1000]),
-                draw.choice([None, draw.randint(5, 90)]),
+                draw.choice([None, draw.randint(5, 90), draw.randint(10, 40) / 2]),
             )
-            for _ in range(draw.randint(1, 4))
+            for year in when[: draw.randint(1, 4)]
         ]
         # A 0 that ends the maintenance needs a row of its own, after the opening.
         ends = [(year, 0, 0, None) for year, _, upkeep, _ in rows if upkeep == 0 and year > opening]
@@ -81,7 +85,9 @@ def draw_terms(draw, region):
 
     periods = draw.sample(["AM", "PM", "weekend"], draw.randint(1, 2))
     slots = [(year, period, draw.randint(50, 365)) for year in some_years() for period in periods]
-    folders = [["light"], ["heavy"], ["alone-0", "alone-1", "alone-2"]]
+    # A study stands for one period, in any of its years.
+    studies = draw.sample([[["light"]], [["heavy"], ["alone-0", "alone-1", "alone-2"]]], 2)
+    folders = dict(zip(periods, studies if len(periods) == 2 else [studies[0] + studies[1]], strict=False))
     links = pd.read_csv(region / "alone-0/base/links.csv")
     own = pd.read_csv(region / "network/link.csv")
     stated = dict.fromkeys(draw.sample([*own.link_id, "new", "new"], 9), "bridge")
@@ -92,7 +98,7 @@ def draw_terms(draw, region):
         "rules": draw.choice(["usdot", "tag"]),
         "discount_rate": draw.randint(0, 100) / 1000,
         "later_rates": {opening + draw.randint(-3, 40): draw.randint(0, 50) / 1000 for _ in range(draw.randint(0, 2))},
-        "runs": [(region / name, *slot) for slot in slots for name in draw.choice(folders)],
+        "runs": [(region / name, *slot) for slot in slots for name in draw.choice(folders[slot[1]])],
         "classes": ["car", "truck"],
         "values": {
             name: {year: (draw.uniform(5, 60), draw.uniform(1, 2), draw.uniform(0.1, 1)) for year in some_years()}
@@ -235,7 +241,11 @@ MISTAKES = [
     ("runs.csv", "2030", "2035", "the modelled years begin in 2035"),
     ("runs.csv", ",250", ",", "times_a_year is empty"),
     ("runs.csv", "^(.*),2030,AM,250", r"\g<0>\n\1,2030,am,250", "counted twice"),
-    ("runs.csv", "^(.*),2030,AM,250", r"\g<0>\n\1,2030,PM,250\n\1,2040,AM,250", "period `PM` of 2040"),
+    ("runs.csv", "^(.*),2030,AM,250", r"\g<0>\n\1,2030,PM,250", "stands for both the periods `AM` and `PM`"),
+    ("runs.csv", "^(.*)heavy,2030,AM,250", r"\g<0>\n\1alone-0,2040,PM,250", "have the same trips, and stand for both"),
+    ("runs.csv", "^(.*)heavy,2030,AM,250", r"\g<0>\n\1light,2030,PM,250\n\1heavy,2040,AM,250", "period `PM` of 2040"),
+    ("runs.csv", "^(.*)heavy,2030,AM,250", r"\g<0>\n\1light,2030,All day,365", "`All day` may include `AM`"),
+    ("runs.csv", "heavy", "narrower", "narrower is a test of sensitivity"),
     ("runs.csv", "^(.*)heavy,2030,AM,250", r"\g<0>\n\1alone-0,2040,AM,250", "`007`.* for the period `AM` of 2040"),
     ("values.csv", "^all", "car", "no row is for the class `truck`"),
     ("values.csv", "^all,2050", "truk,2030", "no run has the class `truk`"),
@@ -251,10 +261,20 @@ MISTAKES = [
     ("costs.csv", "maintenance", "maintenance ($000)", "cannot be read in"),
     ("costs.csv", "maintenance", "maintenance (per month)", "cannot be read in"),
     ("costs.csv", r"\Z", "Total,,19000000,40000,\n", "its rows add up to 9000000"),
+    ("costs.csv", r"\A", "Costs in thousands\n", "the title above the heading says"),
+    ("costs.csv", "6000000", "NA", "capital is `NA`, which may mean that it is not known"),
+    ("costs.csv", r"\Z", "007,2029,,,\n", "costs.csv:5: this row has neither capital nor maintenance"),
+    ("costs.csv", r"\Z", "007,2029,,4000,\n", "no row gives the capital of `007`"),
+    ("costs.csv", r"\Z", "007,2039,500000,,\n", "`007` would have benefits from 2030, before it is built"),
+    ("costs.csv", r"\Z", "007,2039,0,4000,\n", "before it is built"),
+    ("costs.csv", r"\Z", "007,2028,50000,,\n007,2036,500000,,\n", "spent 50000 by then, and spends 500000 in 2036"),
+    ("costs.csv", r"\Z", "007,2030,500000,,40\n007,2031,400000,,40\n", "spends 400000 in 2031"),
     ("values.csv", "1.25", "0", "occupancy is `0`"),
     ("crashes.csv", r"\Z", "all,Total,2.01,99000\n", "`total` may add up the others"),
     ("crashes.csv", r"\Z", "all,All crashes,2.01,99000\n", "`all crashes` may add up the others"),
     ("crashes.csv", r"\Z", "arteriel,injury,0.9,150000\n", "the rows for `arteriel` fit no link"),
+    ("crashes.csv", r"\Z", "all,Fatal and injury,0.5,300000\n", "`fatal and injury` may add up the others"),
+    ("rates.csv", r"^(speed.*)|^\d.*", lambda it: f"{it[0]},{'CO2 (g/km)' if it[1] else 200}", "`co2` has two columns"),
     ("crashes.csv", "^all", "arterial", "no row is for `local`"),
 ]
 
@@ -269,10 +289,35 @@ def test_a_mistake_is_named_and_nothing_is_written(town, region):
 
 
 def test_periods_that_may_be_counted_twice_and_costs_in_millions_get_warnings(office):
-    replace_in("runs.csv", "^(.*),2030,AM,250", r"\g<0>\n\1,2030,PM,250")
+    replace_in("runs.csv", "^(.*)heavy,2030,AM,250", r"\g<0>\n\1light,2030,PM,250")
     replace_in("costs.csv", "000000", "")
     warnings = "\n".join(tidewarp.appraise("appraisal.toml", out="out").summary["warnings"])
     assert "`AM` and `PM` of 2030 start at the same time" in warnings and "not thousands or millions" in warnings
+
+
+def test_a_gas_is_not_priced_beside_the_total_that_includes_it(office):
+    write_csv("rates.csv", "speed_kph,co2_g_per_km,co2e_g_per_km", [(30, 200, 210)])
+    replace_in("appraisal.toml", "^co2", "co2e = 100\nco2")
+    with pytest.raises(tidewarp.BadInput, match="`co2e` includes `co2`"):
+        tidewarp.appraise("appraisal.toml", out="out")
+
+
+def test_benefits_end_with_a_projects_life_unless_it_is_renewed(office):
+    built = [(BRIDGE, 2028, 1e5, "", ""), (BRIDGE, 2029, 3e6, 9000, 10), (BRIDGE, 2031, 1e5, "", "")]
+    for name, renewal, last in [("once", [], 2039), ("twice", [(BRIDGE, 2040, 4e6, "", 10)], 2049), ("lasting", [(BRIDGE, 2039, 4e6, "", "")], 2054)]:
+        write_csv("costs.csv", "project,year,capital,maintenance,life_years", built + renewal)
+        years = tidewarp.appraise("appraisal.toml", out=name).by_year().query("project == @BRIDGE").groupby("item").year
+        assert [list(years.get_group(it)) for it in ["time", "maintenance"]] == [list(range(2030, last + 1))] * 2
+
+
+def test_the_list_has_what_the_runs_warned_of(town):
+    network = shutil.copytree(town.path / "network", "network", ignore=shutil.ignore_patterns("demand.toml"))
+    roads = tidewarp.import_network("gmns", network, out="roads", gravity=1000, period="07:00-09:00", progress=False)
+    study = tidewarp.assign(roads, out="study", skim_minutes=0, sequential=True, progress=False)
+    tidewarp.rank(study, town.project, out="board", **EFFORT | {"iterations": 2})
+    copy_the_towns_files(town, "board")
+    appraisal = tidewarp.appraise("appraisal.toml", out="out")
+    assert all("made up" in page.read_text().replace("-", " ") for page in [appraisal.report, appraisal.page(BRIDGE)])
 
 
 def test_a_table_is_found_in_any_case_of_letters(office):
@@ -337,6 +382,21 @@ def test_what_a_release_stored_is_appraised(town, release, name):
     assert appraisal.summary["not_counted"] == lacking and row[[f"pv_{it}" for it in lacking]].isna().all()
     assert row.bcr_low < row.bcr < row.bcr_high
     assert any("counted for no project" in it for it in appraisal.summary["warnings"])
+
+
+@pytest.mark.parametrize(("name", "reason"), [("ranking", "had had more iterations"), ("comparison", "or ends for time")])
+def test_what_release_0_7_got_wrong_has_no_ratio(town, name, reason):
+    appraisal = appraise_stored(town, "5bfc0b4b-verdicts", name)
+    assert appraisal.projects().npv.isna().all() and reason in appraisal.page("project").read_text()
+    if name == "ranking":
+        with pytest.raises(tidewarp.BadInput, match="an earlier release made the ranking"):
+            tidewarp.rank("ranking", town.project, out="more", progress=False)
+        # Its hours are right.
+        for table in ["crashes.csv", "rates.csv"]:
+            Path(table).unlink()
+        replace_in("appraisal.toml", "^co2.*", "")
+        replace_in("values.csv", r",[\d.]+$", ",0")
+        assert tidewarp.appraise("appraisal.toml", out="hours").projects().bcr[0] > 0
 
 
 def test_the_regions_guide_works_as_it_is_typed():

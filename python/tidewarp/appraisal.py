@@ -51,7 +51,7 @@ class Appraisal:
         return Page(self.report if project is None else self.page(project), height)
 
     def _frame(self, name: str) -> pd.DataFrame:
-        return pd.read_csv(self.path / name, converters=as_given(["project", "of"]))
+        return pd.read_csv(self.path / name, converters=as_given(["project", "of", "unit"]))
 
 
 def appraise(file: StrPath, out: StrPath) -> Appraisal:

@@ -476,7 +476,7 @@ class Comparison(Chain):
         """Where demand responds: a row for each zone and class, with its trips, and the hours of existing and of new ones."""
         if not self._responds():
             raise TidewarpError(f"{self.path} has fixed demand; tidewarp.measure gives its changes by zone")
-        return pd.read_csv(self._as_written("surplus.csv"), dtype={"zone": str, "class": str}, keep_default_na=False)
+        return pd.read_csv(self._as_written("surplus.csv"), converters=as_given(["zone", "class"]), keep_default_na=False)
 
     def _responds(self) -> bool:
         return bool(self.summary.get("demand", {}).get("kind", "fixed") != "fixed")

@@ -50,6 +50,29 @@ def test_only_zones_whose_change_is_beyond_chance_win_or_lose(page, town):
         expect(card(page, title).locator(".note")).to_have_text(f"{clear} of {len(zones)} do by over a second a trip, with 99% confidence")
 
 
+def test_a_zone_whose_trips_go_elsewhere_is_no_loser(page, tmp_path):
+    """The far road gets faster, and draws trips from the near one."""
+    files = {
+        "node.csv": "node_id,x_coord,y_coord\n1,0,0\n2,0,3000\n3,15000,0\n",
+        "link.csv": "link_id,from_node_id,to_node_id,directed,length,free_speed,capacity,lanes\nnear,1,2,false,3000,45,1800,2\nfar,1,3,false,15000,45,1800,2\n",
+        "config.csv": "long_length,speed\nmeter,kph\n",
+        "demand.csv": "o_zone_id,d_zone_id,volume\n1,2,900\n1,3,100\n3,1,200\n",
+        "own.txt": "o_zone_id,d_zone_id,volume\n1,2,820\n1,3,180\n3,1,200\n",
+        "project.toml": "[[change]]\nlinks = ['far']\nspeed_kph = 60\n",
+    }
+    (tmp_path / "net").mkdir()
+    for name, text in files.items():
+        (tmp_path / "net" / name).write_text(text)
+    tidewarp("import", "gmns", tmp_path / "net", "--period", "07:00-08:00", "--out", tmp_path / "roads")
+    tidewarp("assign", tmp_path / "roads/scenario.toml", "--out", tmp_path / "study")
+    own = ["--project-demand", tmp_path / "net/own.txt", "--seeds", "2", "--iterations", "2"]
+    tidewarp("compare", tmp_path / "study", "--project", tmp_path / "net/project.toml", *own, "--out", tmp_path / "out")
+    tidewarp("measure", tmp_path / "out", "--out", tmp_path / "measured")
+    page.goto((tmp_path / "measured/report.html").as_uri())
+    for title, note in [("Zones that gain most", "1 of 1 do"), ("Zones that lose most", "0 of 1 do"), ("Zones with other trips", "1 of 2 make")]:
+        expect(card(page, title).locator(".note")).to_contain_text(note)
+
+
 @pytest.mark.parametrize(
     ("kind", "command", "label"),
     [

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tidewarp::{Chain, Exit};
+use tidewarp::Exit;
 
 use super::new_folder::NewFolder;
 
@@ -17,6 +17,6 @@ pub struct Options {
 
 pub fn appraise(Options { file, out }: &Options) -> Result<()> {
     let out = NewFolder::at(out)?;
-    let appraisal = tidewarp_appraisal::appraise(file, Chain::scenario_in).map_err(Exit::BadInput.mark())?;
+    let appraisal = tidewarp_appraisal::appraise(file).map_err(Exit::BadInput.mark())?;
     out.fill(&appraisal.files, &appraisal.closing_report, &appraisal.warnings)
 }

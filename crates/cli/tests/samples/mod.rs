@@ -3,6 +3,7 @@
 //! Each archive holds one of everything that a release stores, as `record_release.py` had it do.
 //! But `211d5a8e-verdicts` has only the top files of that release's ranking and comparison of the example town's bridge,
 //! with `--seeds 2 --iterations 8`, since those in its general archive have no verdict.
+//! `5bfc0b4b-verdicts` likewise has a ranking whose projects had 20 and 40 iterations, and a toll's comparison with `--elasticity`.
 
 use std::collections::BTreeMap;
 use std::fs;

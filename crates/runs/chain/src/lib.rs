@@ -285,6 +285,13 @@ impl<'a> Chain<'a> {
         Ok(Record::load(folder)?.runs.iter().any(|entry| entry.is_inherited()))
     }
 
+    /// The number of the method by which its own runs were made, or the least if they differ. Each release that would make other
+    /// runs has a higher one.
+    pub fn method_in(folder: &Folder) -> anyhow::Result<u32> {
+        let own = Record::load(folder)?.runs.into_iter().filter(|entry| !entry.name.starts_with(ADOPTED));
+        Ok(own.map(|entry| entry.method).min().unwrap_or(record::METHOD))
+    }
+
     /// The scenario that the chain in this folder was started with.
     pub fn scenario_in(folder: &Folder) -> anyhow::Result<Scenario> {
         Ok(Self::request_of(folder)?.scenario)

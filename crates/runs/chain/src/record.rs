@@ -21,7 +21,7 @@ pub const COPIES: &str = "runs";
 /// Begins the name of a run that another chain carried out.
 pub const ADOPTED: &str = "adopted-";
 /// Raise it in a release whose chains would make other runs than the last one's did.
-pub const METHOD: u32 = 3;
+pub const METHOD: u32 = 4;
 
 /// A finished run of a chain.
 #[derive(Clone, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ pub fn check<'a>(
 ) -> Result<Vec<&'a str>, InputError> {
     let (mut names, mut errors) = (Vec::new(), Errors::default());
     for finding in runs.iter().flat_map(|run| &run.findings) {
-        let name = finding.verdict.project.as_str();
+        let name = finding.judgement.project.as_str();
         names.extend((!names.contains(&name)).then_some(name));
     }
     for (at, run) in runs.iter().enumerate() {
@@ -26,7 +26,7 @@ pub fn check<'a>(
             .for_each(|earlier| errors.keep(check_pair(earlier, run, warnings)).unwrap_or_default());
     }
     let are_fixed = BTreeSet::from_iter(
-        runs.iter().flat_map(|run| &run.findings).map(|it| it.verdict.has_fixed_demand()),
+        runs.iter().flat_map(|run| &run.findings).map(|it| it.judgement.has_fixed_demand()),
     );
     if are_fixed.len() > 1 {
         warnings.add(
@@ -67,6 +67,18 @@ fn check_pair(earlier: &Run, run: &Run, warnings: &mut Warnings) -> Result<(), I
     let (one, other) = (earlier.row, run.row);
     let (year, period, both) = (other.year, &other.period, format!("`{}` and `{}`", one.name, other.name));
     let is_same_period = one.slot().1 == other.slot().1;
+    if !is_same_period && (earlier.study == run.study || earlier.scenario == run.scenario) {
+        let subject = if one.name == other.name {
+            format!("`{}` stands", one.name)
+        } else {
+            format!("{both} have the same trips, and stand")
+        };
+        return Err(other.place.clone().error(
+            format!("{subject} for both the periods `{}` and `{period}`", one.period),
+            "judge each period on a study of its own trips. If one stands for more of the year, give it one row, with more \
+             times_a_year",
+        ));
+    }
     if is_same_period && earlier.start != run.start {
         warnings.add(format!(
             "{both} both stand for the period `{period}`, but start at different times of day."
@@ -78,20 +90,23 @@ fn check_pair(earlier: &Run, run: &Run, warnings: &mut Warnings) -> Result<(), I
             one.period
         ));
     }
-    for Finding { verdict, .. } in &run.findings {
-        if earlier.finding(&verdict.project).is_some_and(|it| it.verdict.link_ids() != verdict.link_ids()) {
+    for Finding { judgement, .. } in &run.findings {
+        if earlier
+            .finding(&judgement.project)
+            .is_some_and(|it| it.judgement.link_ids() != judgement.link_ids())
+        {
             warnings.add(format!(
                 "In {both}, the projects that are called `{}` change different links.",
-                verdict.project
+                judgement.project
             ));
         }
     }
     if one.slot() != other.slot() {
         return Ok(());
     }
-    if let Some(twice) = run.findings.iter().find(|it| earlier.finding(&it.verdict.project).is_some()) {
+    if let Some(twice) = run.findings.iter().find(|it| earlier.finding(&it.judgement.project).is_some()) {
         let problem =
-            format!("{both} both have `{}` for the period `{period}` of {year}", twice.verdict.project);
+            format!("{both} both have `{}` for the period `{period}` of {year}", twice.judgement.project);
         return Err(other.place.clone().error(problem, "keep one of them, or it would be counted twice"));
     }
     if one.times_a_year != other.times_a_year {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::inputs::{Cost, RunRow, Settings};
+use crate::inputs::{RunRow, Settings};
 use crate::savings::Savings;
 use crate::series::{Series, Year};
+use crate::service::Service;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -30,6 +31,8 @@ pub struct Ledger {
     pub quantities: BTreeMap<(Year, Item, String), Quantity>,
     /// The present value of how far the benefits may lie below and above their sum.
     pub margins: [f64; 2],
+    /// The present value of the capital whose life outlasts the appraisal, whether or not the rules count it.
+    pub residual: f64,
 }
 
 pub struct Quantity {
@@ -82,6 +85,7 @@ impl Ledger {
     pub fn add_savings(
         &mut self,
         periods: &[(&RunRow, &Savings)],
+        service: &Service,
         settings: &Settings,
         left_out: &BTreeSet<Item>,
     ) {
@@ -90,7 +94,7 @@ impl Ledger {
             let weight =
                 Series(periods.iter().map(|it| (it.0.year, f64::from(it.0.year == row.year))).collect());
             for year in settings.years() {
-                let times = row.times_a_year * weight.in_year(year);
+                let times = row.times_a_year * weight.in_year(year) * service.in_year(year);
                 for saving in savings.all.iter().filter(|it| !left_out.contains(&it.item)) {
                     let (saved, price) = (times * saving.quantity(), saving.price.in_year(year));
                     self.add(year, saving.item, saved * price);
@@ -110,28 +114,27 @@ impl Ledger {
     }
 
     /// Gives what the user should hear of these costs.
-    pub fn add_costs(&mut self, costs: &[Cost], settings: &Settings) -> Vec<String> {
-        let &Settings { opening_year, last_year, .. } = settings;
-        let (mut upkeep, mut remarks, mut lives) = (BTreeMap::<Year, f64>::new(), Vec::new(), Vec::new());
-        for &Cost { year, capital, maintenance, life_years, .. } in
-            costs.iter().filter(|it| it.year <= last_year)
-        {
-            self.add(year, Item::Capital, -capital);
-            if let Some(life) = life_years.filter(|_| capital > 0.0) {
-                let years_left = life - f64::from(last_year + 1 - year.max(opening_year));
-                self.add(last_year, Item::Residual, capital * years_left.max(0.0) / life);
-                lives.push(years_left);
+    pub fn add_costs(&mut self, service: &Service, settings: &Settings) -> Vec<String> {
+        let (&Settings { opening_year, last_year, .. }, costs) = (settings, service.costs);
+        let (mut upkeep, mut remarks, mut residual) = (BTreeMap::<Year, f64>::new(), Vec::new(), 0.0);
+        for cost in costs.iter().filter(|it| it.year <= last_year) {
+            self.add(cost.year, Item::Capital, -cost.capital);
+            if let Some((left, life)) = cost.years_left(last_year + 1, opening_year).zip(cost.life_years) {
+                residual += cost.capital * left / life;
             }
-            if let Some(yearly) = maintenance {
-                *upkeep.entry(year).or_default() += yearly;
+            if let Some(yearly) = cost.maintenance {
+                *upkeep.entry(cost.year).or_default() += yearly;
             }
         }
+        self.residual = residual * settings.discount_factor(last_year);
+        if settings.counts_residual(settings.rules()) {
+            self.add(last_year, Item::Residual, residual);
+        } else if residual > 0.0 {
+            remarks.push("TAG counts no residual value after so long a period, so it has none.".into());
+        }
         for year in settings.years() {
-            self.add(
-                year,
-                Item::Maintenance,
-                upkeep.range(..=year).next_back().map_or(0.0, |(_, yearly)| -yearly),
-            );
+            let yearly = upkeep.range(..=year).next_back().map_or(0.0, |(_, &yearly)| yearly);
+            self.add(year, Item::Maintenance, -yearly * service.in_year(year));
         }
 
         if costs.iter().any(|it| it.year > last_year) {
@@ -139,9 +142,15 @@ impl Ledger {
                 "Its costs after {last_year}, the last year of the appraisal, are not counted."
             ));
         }
-        if !lives.is_empty() && lives.iter().all(|&years_left| years_left < 0.0) {
+        let has_lives = |year| costs.iter().filter_map(move |it| it.years_left(year, opening_year));
+        if let Some(year) = settings.years().find(|&year| service.in_year(year) < 1.0) {
             remarks.push(format!(
-                "Its life ends before {last_year}, and benefits are counted until then with no renewal."
+                "Its life is over by the end of {}, so it has no benefits or maintenance after that until it is renewed.",
+                if service.in_year(year) > 0.0 { year } else { year - 1 }
+            ));
+        } else if has_lives(last_year).reduce(f64::max).is_some_and(|left| left < 1.0) {
+            remarks.push(format!(
+                "Every life that it gives ends before {last_year}, but its capital with no life is taken to last."
             ));
         }
         let is_lone =

@@ -11,6 +11,7 @@ mod page;
 mod run;
 mod savings;
 mod series;
+mod service;
 mod travel;
 mod worth;
 
@@ -19,8 +20,6 @@ use std::path::Path;
 use anyhow::Result;
 use inputs::Inputs;
 use run::Run;
-use tidewarp_model::Scenario;
-use tidewarp_results::Folder;
 use worth::Project;
 
 pub struct Appraisal {
@@ -42,11 +41,10 @@ impl Warnings {
     }
 }
 
-/// `scenario_in` gives the scenario that a ranking's or a comparison's folder was made from.
-pub fn appraise(file: &Path, scenario_in: impl Fn(&Folder) -> Result<Scenario>) -> Result<Appraisal> {
+pub fn appraise(file: &Path) -> Result<Appraisal> {
     let mut warnings = Warnings::default();
     let inputs = Inputs::read(file, &mut warnings)?;
-    let runs = inputs.runs.iter().map(|row| Run::read(row, &inputs, &scenario_in, &mut warnings));
+    let runs = inputs.runs.iter().map(|row| Run::read(row, &inputs, &mut warnings));
     let runs = runs.collect::<Result<Vec<_>>>()?;
     let names = coverage::check(&inputs, &runs, &mut warnings)?;
     let left_out = coverage::left_out(&inputs, &runs, &mut warnings);
@@ -54,17 +52,19 @@ pub fn appraise(file: &Path, scenario_in: impl Fn(&Folder) -> Result<Scenario>) 
         Vec::from_iter(names.into_iter().map(|name| Project::of(name, &inputs, &runs, &left_out)));
     projects.sort_by(Project::best_first);
 
+    let mut of_runs = Warnings::default();
+    for run in &runs {
+        let appraised = run.findings.iter().filter(|it| it.savings.is_ok());
+        for warning in run.warnings.iter().chain(appraised.flat_map(|it| &it.judgement.warnings)) {
+            of_runs.add(format!("`{}` warned: {warning}", run.row.name));
+        }
+    }
     let mut files = outputs::tables(&inputs.settings, &projects);
-    files.extend(page::files(&inputs, &projects, &warnings.0));
+    files.extend(page::files(&inputs, &projects, &warnings.0, &of_runs.0));
     for Project { name, remarks, .. } in &projects {
         remarks.iter().for_each(|remark| warnings.add(format!("`{name}`: {remark}")));
     }
-    for run in &runs {
-        let appraised = run.findings.iter().filter(|it| it.savings.is_ok());
-        for warning in run.warnings.iter().chain(appraised.flat_map(|it| &it.verdict.warnings)) {
-            warnings.add(format!("`{}` warned: {warning}", run.row.name));
-        }
-    }
+    warnings.0.extend(of_runs.0);
     let closing_report = outputs::closing_report(&inputs.settings, &projects);
     files.push(outputs::record(&inputs, &projects, &left_out, &warnings.0));
     Ok(Appraisal { files, closing_report, warnings: warnings.0 })

@@ -31,7 +31,7 @@ pub fn tables(settings: &Settings, projects: &[Project]) -> Vec<(String, Vec<u8>
     });
     let quantities = projects.iter().flat_map(|it| {
         it.ledger.quantities.iter().map(|((year, item, of), Quantity { saved, unit, price })| {
-            (as_text(it.name), year, item, as_text(of), saved, unit, price)
+            (as_text(it.name), year, item, as_text(of), saved, as_text(unit), price)
         })
     });
     vec![

@@ -8,9 +8,9 @@ use arrow_array::cast::AsArray;
 use tidewarp_report::measures::{LINK_VOLUMES, SPEED_SUMS, TRIP_SUMS};
 use tidewarp_report::{Roads, batches, numbers};
 use tidewarp_results::Folder;
+use tidewarp_study::Judgement;
 
 use crate::inputs::Inputs;
-use crate::run::Verdict;
 
 pub struct Travel {
     /// By number, without any project.
@@ -78,25 +78,27 @@ impl Travel {
     }
 
     /// The ids and the types of all links, with those that projects add. There are none unless crashes are counted.
-    pub fn names(&self, inputs: &Inputs, projects: &[Verdict]) -> (BTreeSet<String>, BTreeSet<String>) {
+    pub fn names(&self, inputs: &Inputs, projects: &[Judgement]) -> (BTreeSet<String>, BTreeSet<String>) {
         let Some(crashes) = &inputs.crashes else { return Default::default() };
-        let added = projects.iter().flat_map(|it| &it.changes).filter(|it| it.link >= self.links.len());
+        let added =
+            projects.iter().flat_map(|it| &it.changes).filter(|it| it.link as usize >= self.links.len());
         let all =
             self.links.iter().map(|it| (&it.id, &*it.facility_type)).chain(added.map(|it| (&it.link_id, "")));
         all.map(|(id, imported)| (id.clone(), crashes.type_of(id, imported).to_owned())).unzip()
     }
 
     /// `None` if the volumes were not kept, or if an early release did not list the links that the project adds.
-    pub fn by_link<'a>(&'a self, verdict: &'a Verdict) -> Option<Vec<LinkSaving<'a>>> {
-        let changed = BTreeMap::from_iter(verdict.changes.iter().map(|it| (it.link, it)));
+    pub fn by_link<'a>(&'a self, judgement: &'a Judgement) -> Option<Vec<LinkSaving<'a>>> {
+        let changed = BTreeMap::from_iter(judgement.changes.iter().map(|it| (it.link as usize, it)));
         let saving = |&Row { seed, figures: [link, base, project], .. }: &Row<3>| {
             let (before, after) = (self.links.get(link as usize), changed.get(&(link as usize)));
-            let (id, length_m) =
-                after.map(|it| (&it.link_id, it.length_m)).or(before.map(|it| (&it.id, it.length_m)))?;
+            let (id, length_m) = after
+                .map(|it| (&it.link_id, it.length_m.into()))
+                .or(before.map(|it| (&it.id, it.length_m)))?;
             let metres = base as f64 * before.map_or(0.0, |it| it.length_m) - project as f64 * length_m;
             Some(LinkSaving { seed, id, facility_type: before.map_or("", |it| &it.facility_type), metres })
         };
-        self.volumes.of(verdict)?.iter().map(saving).collect()
+        self.volumes.of(judgement)?.iter().map(saving).collect()
     }
 }
 
@@ -120,9 +122,9 @@ impl<const N: usize> Rows<N> {
         Ok(Self(Some(projects)))
     }
 
-    pub fn of(&self, verdict: &Verdict) -> Option<&[Row<N>]> {
+    pub fn of(&self, judgement: &Judgement) -> Option<&[Row<N>]> {
         let projects = self.0.as_ref()?;
-        Some(projects.get(&verdict.project).or(projects.get("")).map_or(&[], Vec::as_slice))
+        Some(projects.get(&judgement.project).or(projects.get("")).map_or(&[], Vec::as_slice))
     }
 }
 

@@ -8,6 +8,7 @@ use tidewarp_report::interval::Interval;
 use crate::inputs::{Inputs, Rules};
 use crate::ledger::{Item, Ledger};
 use crate::run::{Finding, Run};
+use crate::service::Service;
 
 /// Real projects seldom come near this, and costs that were given in thousands or millions pass it.
 const DOUBTFUL_RATIO: f64 = 100.0;
@@ -41,11 +42,13 @@ impl<'a> Project<'a> {
         }
         remarks.dedup();
         let has_benefits = remarks.is_empty();
+        let service =
+            Service { costs: costs.map_or(&[], Vec::as_slice), opening_year: settings.opening_year };
         if has_benefits {
-            ledger.add_savings(&periods, settings, left_out);
+            ledger.add_savings(&periods, &service, settings, left_out);
         }
         match costs {
-            Some(costs) => remarks.extend(ledger.add_costs(costs, settings)),
+            Some(_) => remarks.extend(ledger.add_costs(&service, settings)),
             None => remarks.push(format!(
                 "It has no ratio, since {} has no row for it.",
                 settings.files.costs.display()
@@ -72,16 +75,16 @@ impl<'a> Project<'a> {
         // Whatever is not below the line is above it, so the benefits are the net value plus the cost.
         let ratio = |rules| {
             let cost = Some(self.denominator(rules)).filter(|&cost| cost > 0.0)?;
-            Some(Interval {
-                mean: 1.0 + npv.mean / cost,
-                low: 1.0 + npv.low / cost,
-                high: 1.0 + npv.high / cost,
-            })
+            let residual = if settings.counts_residual(rules) { self.ledger.residual } else { 0.0 };
+            let more = residual - self.present_values[&Item::Residual];
+            let [mean, low, high] = [npv.mean, npv.low, npv.high].map(|net| 1.0 + (net + more) / cost);
+            Some(Interval { mean, low, high })
         };
         let (bcr, other_bcr) = (ratio(rules), ratio(rules.other()));
-        let is_open =
-            settings.stated_rules.is_none() && self.denominator(rules) != self.denominator(rules.other());
-        let is_unsettled = self.findings.iter().any(|(_, it)| it.verdict.settled == Some(false));
+        let differ = self.denominator(rules) != self.denominator(rules.other())
+            || self.ledger.residual > 0.0 && !settings.counts_residual(Rules::Tag);
+        let is_open = settings.stated_rules.is_none() && differ;
+        let is_unsettled = self.findings.iter().any(|(_, it)| it.judgement.settled == Some(false));
         let remarks = [
             bcr.is_none().then(|| match rules {
                 Rules::Usdot => "It has no ratio, since it has no capital cost. Judge it by its net present value.".into(),

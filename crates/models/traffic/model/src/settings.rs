@@ -29,6 +29,8 @@ pub struct Settings {
     pub(crate) speeds_table: Option<(usize, u64)>,
     /// Whether either of those two is written.
     pub(crate) records_leaving: bool,
+    /// Where the [`crate::aside_costs_table`] is, likewise.
+    pub(crate) costs_table: Option<usize>,
     /// How long a full link may hold up a vehicle before that is forced into it.
     pub stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
@@ -82,6 +84,7 @@ impl Settings {
             ledger_table,
             speeds_table: (weight > 0).then_some((chosen, weight)),
             records_leaving: ledger_table.is_some() || weight > 0,
+            costs_table: output.get("aside_costs").or(false).flag()?.then_some(chosen),
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
             edition,

@@ -5,6 +5,8 @@ const measures = JSON.parse(byId("data").textContent);
 const { totals, lines, units: [LENGTH, SPEED] } = measures;
 const hasBase = "trips_change" in totals;
 const LISTED_ZONES = 8;
+/** A zone is neither a winner nor a loser if more than this share of its change comes of where its trips go. */
+const MOST_OF_MIX = 0.1;
 const EXTRAS = Object.keys(totals).filter((key) => /_kg$|^jobs_within_\d+$/.test(key));
 const LABELS = {
   trips: "Trips",
@@ -68,7 +70,13 @@ function showAccess() {
 
 function showWinners() {
   const size = ([, zone]) => Math.abs(clearMinutes(zone));
-  const zones = measures.zones.filter(([at, zone]) => at && zone.minutes_a_trip_change != null).sort((one, other) => size(one) - size(other));
+  const changed = measures.zones.filter(([at, zone]) => at && zone.minutes_a_trip_change != null);
+  const isAlike = ([, zone, ofMix]) => Math.abs(ofMix) <= Math.max(MOST_OF_MIX * Math.abs(zone.minutes_a_trip_change), 1 / 120);
+  const zones = changed.filter(isAlike).sort((one, other) => size(one) - size(other));
+  if (zones.length < changed.length) {
+    const why = "make other trips than in the base, so their mean times do not tell whether they gain. Where demand responds, the comparison's surplus.csv does";
+    card(byId("zones"), "Zones with other trips", `${changed.length - zones.length} of ${changed.length} ${why}`);
+  }
   if (!zones.length) return;
   const [most, note] = [Math.max(0.01, size(zones.at(-1))), `Minutes a trip, by the zone that it starts in${BY_CHANCE}`];
   const legend = [CHANGES, format.signed(-most, amount), format.signed(most, amount)];

@@ -40,8 +40,14 @@ pub struct ClassFigures {
 }
 
 impl Appraisal {
-    /// `None` if there is one class and nobody pays, so that vehicle-hours say it all.
-    pub fn of(seeds: &[Seed], classes: &[Class], expansion: f64, steps: Steps) -> Option<Self> {
+    /// `None` if there is one class and nobody pays, so that vehicle-hours say it all. The margins and the steps are the verdict's.
+    pub fn of(
+        seeds: &[Seed],
+        classes: &[Class],
+        expansion: f64,
+        margins: Margins,
+        steps: Steps,
+    ) -> Option<Self> {
         let effect = |class: &Class| {
             let figures = |iterations: fn(&Seed) -> &[Iteration]| {
                 let averaged = || seeds.iter().flat_map(|seed| later_half(iterations(seed)));
@@ -88,9 +94,15 @@ impl Appraisal {
             it.hours + (it.worth - it.hours) * vot / mean_vot
         };
         let estimate = Seed::estimate(seeds, expansion, weighed).in_region(steps.reach, steps.beyond);
-        let margins = estimate.margins(expansion, hours / sum(|it| it.base.trips).max(1.0));
-        let Interval { mean, low, high } =
-            Margins { edge: Seed::edge(seeds), ..margins }.around(estimate.mean(), estimate.steps());
+        let own = estimate.margins(expansion, hours / sum(|it| it.base.trips).max(1.0));
+        // A sample errs in the hours that are saved, and those may be a dear class's.
+        let dearest = effects.iter().filter_map(|it| it.vot).fold(mean_vot, f64::max);
+        let unweighed = Seed::estimate(seeds, expansion, |_, it| it.worth).mean().abs();
+        let weight =
+            (estimate.mean().abs() / unweighed.max(f64::MIN_POSITIVE)).min(dearest / mean_vot).max(1.0);
+        let margins =
+            Margins { seeds: own.seeds, rounding: own.rounding, sample: weight * margins.sample, ..margins };
+        let Interval { mean, low, high } = margins.around(estimate.mean(), estimate.steps());
         let net_benefit = Interval { mean: mean_vot * mean, low: mean_vot * low, high: mean_vot * high };
         let drivers_benefit = Some(net_benefit.mean - (project_revenue - base_revenue));
         Some(Self {

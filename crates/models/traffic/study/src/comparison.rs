@@ -45,8 +45,9 @@ pub struct Comparison {
 #[derive(Serialize, Deserialize)]
 pub struct ComparisonRecord {
     pub state: State,
+    /// Earlier releases do not say.
     #[serde(default)]
-    pub settled: bool,
+    pub settled: Option<bool>,
     pub project: String,
     #[serde(default)]
     pub changes: Vec<ChangedLink>,
@@ -134,7 +135,7 @@ impl Comparison {
         let warnings = self.capacities.map(crate::capacities::warning).into_iter().chain(warnings);
         let record = ComparisonRecord {
             state,
-            settled: state == State::Finished && verdict.is_final(),
+            settled: Some(state == State::Finished && verdict.is_final()),
             project: self.project.name.clone(),
             changes: self.project.changed_links.clone(),
             study: self.terms.study.digest.clone(),

@@ -9,6 +9,12 @@ use super::{each_row, name_in, year_in};
 use crate::Warnings;
 use crate::series::Year;
 
+/// In the year after the opening, a project may still pay this share of what it has cost. More is for work that is unfinished.
+const LAST_PAYMENTS: f64 = 0.25;
+
+const UNKNOWN_FIX: &str = "write the capital, or 0 if there is none. If the project has not been costed, delete all its rows, \
+                           and it gets benefits but no ratio";
+
 /// By the project's name.
 pub struct Costs(pub BTreeMap<String, Vec<Cost>>);
 
@@ -16,9 +22,19 @@ pub struct Cost {
     pub place: Place,
     pub year: Year,
     pub capital: f64,
+    /// Whether that was written, if only as 0.
+    states_capital: bool,
     /// A yearly sum, which holds until a later row gives another. It is negative if the project saves upkeep.
     pub maintenance: Option<f64>,
     pub life_years: Option<f64>,
+}
+
+impl Cost {
+    /// Of its capital's life, at the start of a year. That begins in its own year or at the opening, whichever is later.
+    pub fn years_left(&self, year: Year, opening_year: Year) -> Option<f64> {
+        let life = self.life_years.filter(|_| self.capital > 0.0)?;
+        Some((life - f64::from(year - self.year.max(opening_year))).max(0.0))
+    }
 }
 
 impl Costs {
@@ -33,13 +49,23 @@ impl Costs {
             &["life_years"],
         ])?;
         each_row(&mut table, warnings, |row| {
+            if let Some(word) = row.word_for_blank(capital) {
+                return Err(row.error(
+                    format!("capital is `{word}`, which may mean that it is not known"),
+                    UNKNOWN_FIX,
+                ));
+            }
             let cost = Cost {
                 place: row.place(),
                 year: year_in(row, year)?,
                 capital: row.amount_in(capital)?.unwrap_or(0.0),
+                states_capital: row.text(capital).is_some(),
                 maintenance: row.number_in(maintenance)?,
                 life_years: row.amount_in(life)?.filter(|&years| years > 0.0),
             };
+            if !cost.states_capital && cost.maintenance.is_none() {
+                return Err(row.error("this row has neither capital nor maintenance", UNKNOWN_FIX));
+            }
             // It may have been copied from ranking.csv, with the apostrophe that keeps it text.
             let name = name_in(row, project)?;
             let name =
@@ -48,9 +74,16 @@ impl Costs {
             Ok(())
         })?;
         table.check_total_rows(&Vec::from_iter(capital.into_iter().chain(maintenance)))?;
-        for costs in projects.values() {
+        for (name, costs) in &projects {
+            if !costs.iter().any(|it| it.states_capital) {
+                return Err(costs[0]
+                    .place
+                    .clone()
+                    .error(format!("no row gives the capital of `{name}`"), UNKNOWN_FIX));
+            }
             check_lives(costs)?;
             check_zeros(costs, opening_year)?;
+            check_built(name, costs, opening_year)?;
         }
         Ok(Self(projects))
     }
@@ -66,6 +99,29 @@ fn check_lives(costs: &[Cost]) -> Result<(), InputError> {
         )),
         None => Ok(()),
     }
+}
+
+/// Benefits are counted from the opening year, so later capital must be a last payment, a repair or a renewal.
+fn check_built(name: &str, costs: &[Cost], opening_year: Year) -> Result<(), InputError> {
+    let (by_opening, mut later): (Vec<_>, Vec<_>) = costs.iter().partition(|it| it.year <= opening_year);
+    later.sort_by_key(|it| it.year);
+    let built = by_opening.iter().map(|it| it.capital).sum::<f64>();
+    for rows in later.chunk_by(|one, next| one.year == next.year) {
+        let (year, capital) = (rows[0].year, rows.iter().map(|it| it.capital).sum::<f64>());
+        let most = if year == opening_year + 1 { LAST_PAYMENTS * built } else { built };
+        // A renewal may be paid for in the last year of the life that it follows.
+        let is_renewal = by_opening.iter().any(|it| it.years_left(year + 1, opening_year) == Some(0.0));
+        if by_opening.is_empty() || capital > most && !is_renewal {
+            return Err(rows[0].place.clone().error(
+                format!(
+                    "`{name}` would have benefits from {opening_year}, before it is built: it has spent {built} by then, \
+                     and spends {capital} in {year}"
+                ),
+                "appraise it apart, with its own opening_year. If this renews earlier capital, give that its life_years",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A 0 ends the maintenance, but people also write it where a row is about something else.

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
-use tidewarp_import::reading::Name;
 use tidewarp_import::{InputError, Located, Place, Table};
 
+use super::severities::includes_others;
 use super::{ALL, amount_in, by_distance, each_row, listing, name_in};
 use crate::Warnings;
 
@@ -40,7 +40,7 @@ impl Crashes {
             }
         })?;
         for (name, own) in types.iter().filter(|(_, own)| own.len() > 1) {
-            if let Some(total) = own.keys().find(|severity| may_be_a_total(severity)) {
+            if let Some(total) = own.keys().find(|severity| includes_others(severity, own)) {
                 let problem = format!("on `{name}`, the severity `{total}` may add up the others");
                 return Err(Place::whole(file)
                     .error(problem, "delete its row, or rename it if it is a kind of its own"));
@@ -118,13 +118,6 @@ impl Crashes {
         }
         Ok(())
     }
-}
-
-fn may_be_a_total(severity: &str) -> bool {
-    let is_whole = |word| [ALL, "any", "sum", "overall", "combined", "average", "mean"].contains(&word);
-    Name::new(severity).is_a_total()
-        || severity.trim_end_matches([':', '.']).split([' ', '_']).next().is_some_and(is_whole)
-            && !severity.contains("other")
 }
 
 /// It may be the network's own table of links, so other columns are passed over.

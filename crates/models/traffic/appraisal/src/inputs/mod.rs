@@ -4,11 +4,12 @@ mod costs;
 mod crashes;
 mod runs;
 mod settings;
+mod severities;
 mod values;
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 pub use costs::{Cost, Costs};
 pub use crashes::Crashes;
 pub use runs::RunRow;
@@ -22,6 +23,8 @@ use crate::series::{YEARS, Year};
 
 /// In a table of classes or of types of road, this stands for each one that has no rows of its own.
 const ALL: &str = "all";
+const ALL_GREENHOUSE_GASES: [&str; 6] = ["co2e", "co2_e", "co2eq", "co2_eq", "co2_equivalent", "ghg"];
+const GREENHOUSE_GASES: [&str; 3] = ["co2", "ch4", "n2o"];
 
 pub struct Inputs {
     pub settings: Settings,
@@ -41,6 +44,12 @@ pub struct Distance {
 impl Inputs {
     pub fn read(file: &Path, warnings: &mut Warnings) -> Result<Self> {
         let settings = Settings::read(file)?;
+        if settings.lacks_later_rates() {
+            warnings.add(
+                "One discount rate serves all years, though TAG's falls in steps. Give them under [later_discount_rates]."
+                    .into(),
+            );
+        }
         let files = &settings.files;
         let crashes =
             files.crashes.as_ref().map(|it| Crashes::read(it, files.link_types.as_deref(), warnings));
@@ -62,6 +71,12 @@ fn priced_rates(file: &Path, settings: &Settings, warnings: &mut Warnings) -> Re
             rates.pollutants.contains(priced),
             "{name} has no rates for `{priced}`, which has a price, but only for {}; give each the same name in both",
             listing(&rates.pollutants)
+        );
+    }
+    let priced = |names: &[&str]| settings.prices.keys().find(|it| names.contains(&it.as_str()));
+    if let Some((all, part)) = priced(&ALL_GREENHOUSE_GASES).zip(priced(&GREENHOUSE_GASES)) {
+        bail!(
+            "`{all}` includes `{part}`, and both have a price, so that would count twice; take one of the prices out"
         );
     }
     for pollutant in rates.pollutants.iter().filter(|&it| !settings.prices.contains_key(it)) {
@@ -89,6 +104,7 @@ fn each_row(
         read(row)
     })?;
     table.refuse_unheeded_words()?;
+    table.refuse_a_multiple_in_title("write the figures in full, and take the word out of the title")?;
     table.remainder().into_iter().for_each(|unused| warnings.add(format!("Not used: {unused}.")));
     has_rows
         .then_some(())

@@ -10,6 +10,9 @@ use crate::series::Year;
 
 /// The hours of a leap year.
 const MOST_TIMES: f64 = 8784.0;
+const WHOLE_DAYS: [&str; 9] =
+    ["all", "total", "daily", "allday", "wholeday", "24h", "24hr", "24hour", "24hours"];
+const PARTS_OF_A_DAY: [&str; 8] = ["am", "pm", "morning", "evening", "midday", "md", "peak", "night"];
 
 pub struct RunRow {
     pub place: Place,
@@ -47,6 +50,19 @@ pub fn read(file: &Path, opening_year: Year, warnings: &mut Warnings) -> Result<
         });
         Ok(())
     })?;
+    let is_a_part = |row: &&RunRow| {
+        PARTS_OF_A_DAY.contains(&row.slot().1.split([' ', '_', '-']).next().unwrap_or_default())
+    };
+    let is_whole = |row: &&RunRow| WHOLE_DAYS.contains(&&*row.slot().1.replace([' ', '_', '-'], ""));
+    if let Some((whole, part)) = rows.iter().find(is_whole).zip(rows.iter().find(is_a_part)) {
+        return Err(whole.place.clone().error(
+            format!(
+                "the period `{}` may include `{}`, which would then count twice",
+                whole.period, part.period
+            ),
+            "keep the whole day or its parts. If they are of different days, name them so, as in `weekend`",
+        ));
+    }
     match rows.iter().min_by_key(|row| row.year).filter(|first| first.year > opening_year) {
         Some(first) => Err(too_late(&first.place, "the modelled years", first.year, opening_year)),
         None => Ok(rows),

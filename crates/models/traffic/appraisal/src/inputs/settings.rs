@@ -16,6 +16,10 @@ use crate::series::{Series, YEARS, Year};
 /// A larger rate was surely meant as a percentage.
 const MOST_RATE: f64 = 0.25;
 const MOST_YEARS: Year = 150;
+/// TAG's period for a road that is kept up for good, which has no residual value.
+const TAG_YEARS: Year = 60;
+/// Its discount rate falls after so many.
+const TAG_FIRST_RATE_YEARS: Year = 30;
 
 /// Whose definition of the ratio is used.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -165,6 +169,17 @@ impl Settings {
 
     pub fn rules(&self) -> Rules {
         self.stated_rules.unwrap_or(Rules::Usdot)
+    }
+
+    pub fn counts_residual(&self, rules: Rules) -> bool {
+        rules == Rules::Usdot || self.last_year + 1 - self.opening_year < TAG_YEARS
+    }
+
+    /// Whether one discount rate is given for a period in which the rules have several.
+    pub fn lacks_later_rates(&self) -> bool {
+        self.rules() == Rules::Tag
+            && self.discount_rates.len() == 1
+            && self.last_year - self.opening_year >= TAG_FIRST_RATE_YEARS
     }
 
     /// Those in which the project is open.

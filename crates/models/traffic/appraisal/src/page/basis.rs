@@ -28,7 +28,7 @@ pub fn heading(settings: &Settings) -> Html {
 
 pub fn section(inputs: &Inputs, projects: &[Project]) -> Html {
     let mut are_fixed =
-        projects.iter().flat_map(|it| &it.findings).map(|(_, it)| it.verdict.has_fixed_demand());
+        projects.iter().flat_map(|it| &it.findings).map(|(_, it)| it.judgement.has_fixed_demand());
     let demand = match (are_fixed.clone().all(|is| is), are_fixed.any(|is| is)) {
         (true, _) => FIXED,
         (_, true) => MIXED,

@@ -16,14 +16,19 @@ pub fn page_name(place: usize) -> String {
     format!("project-{}.html", place + 1)
 }
 
-pub fn files(inputs: &Inputs, projects: &[Project], warnings: &[String]) -> Vec<(String, Vec<u8>)> {
+pub fn files(
+    inputs: &Inputs,
+    projects: &[Project],
+    warnings: &[String],
+    of_runs: &[String],
+) -> Vec<(String, Vec<u8>)> {
     let own = projects.iter().enumerate().map(|(place, it)| {
         (page_name(place), project::page(it, [place + 1, projects.len()], inputs, warnings))
     });
-    own.chain([(Folder::REPORT.into(), list(inputs, projects, warnings))]).collect()
+    own.chain([(Folder::REPORT.into(), list(inputs, projects, warnings, of_runs))]).collect()
 }
 
-fn list(inputs: &Inputs, projects: &[Project], warnings: &[String]) -> Vec<u8> {
+fn list(inputs: &Inputs, projects: &[Project], warnings: &[String], of_runs: &[String]) -> Vec<u8> {
     let row = |(place, it): (usize, &Project)| {
         let sum = |figure: Option<f64>| text(figure.map(whole).unwrap_or_default());
         vec![
@@ -45,6 +50,7 @@ fn list(inputs: &Inputs, projects: &[Project], warnings: &[String]) -> Vec<u8> {
         basis::heading(&inputs.settings),
         table("table class=\"list\"", &headings, projects.iter().enumerate().map(row)),
         messages("To bear in mind", &Vec::from_iter(warnings.iter().chain(&remarks))),
+        messages("What the model warned of", &Vec::from_iter(of_runs)),
         basis::section(inputs, projects),
     ];
     document("Appraisal", body)

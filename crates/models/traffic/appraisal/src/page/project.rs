@@ -13,7 +13,7 @@ use crate::worth::Project;
 pub fn page(project: &Project, [place, count]: [usize; 2], inputs: &Inputs, warnings: &[String]) -> Vec<u8> {
     let settings = &inputs.settings;
     let of_runs =
-        project.findings.iter().flat_map(|(run, it)| it.verdict.warnings.iter().chain(&run.warnings));
+        project.findings.iter().flat_map(|(run, it)| it.judgement.warnings.iter().chain(&run.warnings));
     let place =
         if project.bcr.is_some() { format!(", place {place} of {count} by ratio") } else { String::new() };
     let body = [
@@ -72,8 +72,8 @@ fn present_values(project: &Project) -> Html {
 }
 
 fn modelled(project: &Project) -> Html {
-    let row = |(Run { row, .. }, Finding { verdict, savings }): &(&Run, &Finding)| {
-        let (hours, tenths) = (verdict.benefit(), |hours: f64| format!("{hours:.1}"));
+    let row = |(Run { row, .. }, Finding { judgement, savings }): &(&Run, &Finding)| {
+        let (hours, tenths) = (judgement.verdict.benefit(), |hours: f64| format!("{hours:.1}"));
         let saved = match savings {
             Ok(_) => format!("{} ({})", tenths(hours.mean), range(hours, tenths)),
             Err(_) => "withheld".into(),
@@ -82,7 +82,7 @@ fn modelled(project: &Project) -> Html {
             .map(text)
             .into()
     };
-    let is_fixed = project.findings.iter().all(|(_, it)| it.verdict.has_fixed_demand());
+    let is_fixed = project.findings.iter().all(|(_, it)| it.judgement.has_fixed_demand());
     let saved =
         if is_fixed { "Vehicle-hours saved each time" } else { "Hours of surplus and tolls each time" };
     let headings = ["Run", "Year", "Period", "Times a year", saved];

@@ -24,6 +24,11 @@ impl Equilibrium {
         self.clone().going_on_from(plans)
     }
 
+    /// A [response](Self::respond) to any later iteration then knows the time and the tolls of each origin's trips.
+    pub fn tell_costs(&mut self) {
+        self.tells_costs = true;
+    }
+
     /// Makes the response to its last iteration. `before` is the one before that, and whether its sums go on.
     pub fn respond(
         &self,

@@ -4,7 +4,7 @@
 //! only by the trips that their costs call for. A copy is worth the cost at which it would just be made.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_import::added_trip;
+use tidewarp_import::{added_trip, serial_of_added};
 use tidewarp_model::ColumnKind::{Bool, U32, U64};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Table, Time};
@@ -71,6 +71,19 @@ impl Traveller {
         }
     }
 
+    /// That of a copy which would just be made at so many `times` its usual cost.
+    fn worth(self, times: f64, rise: Rise, now: Figures) -> Tally {
+        let [cost_ms, tolls_ms, metres] =
+            [self.usual.cost_ms, self.usual.tolls_ms, self.usual.metres].map(f64::from);
+        let (way, tolls) = rise.split(times - 1.0);
+        Tally {
+            worth_ms: (cost_ms * times) as i64,
+            worth_tolls_ms: (tolls_ms + cost_ms * tolls) as i64,
+            worth_m: (metres + way * (f64::from(now.metres) - metres)).round() as i64,
+            ..Tally::default()
+        }
+    }
+
     fn row(self) -> Row {
         let Self { trip, usual: Figures { cost_ms, tolls_ms, metres }, level } = self;
         let Level { parts, has_overshot } = level;
@@ -83,6 +96,11 @@ impl Traveller {
 }
 
 impl Elasticity {
+    /// The number of the study's trip that this one is, or is a copy of, in a network of so many classes.
+    pub fn original_of(trip: u32, classes: usize) -> u32 {
+        serial_of_added(trip, classes).map_or(trip, |serial| serial / MOST_COPIES)
+    }
+
     /// The level that a change in cost calls for.
     fn wanted(self, usual_ms: f64, cost_ms: f64) -> f64 {
         if usual_ms == 0.0 || cost_ms == 0.0 { 1.0 } else { libm::pow(cost_ms / usual_ms, self.power) }
@@ -91,6 +109,25 @@ impl Elasticity {
     /// What the copy that is first made at this level is worth, against its usual cost.
     fn worth(self, level: f64) -> f64 {
         libm::pow(level, 1.0 / self.power)
+    }
+}
+
+/// How the costs of a cell's trips have changed from their usual ones, over the sum of those.
+#[derive(Clone, Copy)]
+struct Rise {
+    time: f64,
+    tolls: f64,
+}
+
+impl Rise {
+    /// For a trip that is worth `more` than its usual cost, in the same measure. It is just made at some share of the way from the
+    /// usual time and tolls to the present ones. Gives that share, and the part of `more` that is tolls.
+    fn split(self, more: f64) -> (f64, f64) {
+        let (rise, size) = (self.time + self.tolls, self.time.abs() + self.tolls.abs());
+        let way = if rise == 0.0 { 0.5 } else { (more / rise).clamp(0.0, 1.0) };
+        // While its level has not settled, a trip may lie beyond either end.
+        let beyond = if size == 0.0 { 0.0 } else { (more - way * rise) * self.tolls.abs() / size };
+        (way, way * self.tolls + beyond)
     }
 }
 
@@ -162,9 +199,14 @@ impl<N: BaseNetwork> Origin<'_, N> {
             // Those who stay at home count too, or the mean would hang on who they are.
             let figures = Vec::from_iter(cell.iter().map(|it| self.figures(it.trip).unwrap_or(it.usual)));
             let known = cell.iter().zip(&figures).filter(|(it, _)| it.usual.cost_ms > 0);
-            let [usual_ms, cost_ms] = known.fold([0.0; 2], |[usual_ms, cost_ms], (it, now)| {
-                [usual_ms + f64::from(it.usual.cost_ms), cost_ms + f64::from(now.cost_ms)]
-            });
+            let sum = |figure: fn(Figures, Figures) -> f64| {
+                known.clone().map(|(it, &now)| figure(it.usual, now)).sum::<f64>()
+            };
+            let (usual_ms, cost_ms) =
+                (sum(|usual, _| usual.cost_ms.into()), sum(|_, now| now.cost_ms.into()));
+            let tolls =
+                sum(|usual, now| f64::from(now.tolls_ms) - f64::from(usual.tolls_ms)) / usual_ms.max(1.0);
+            let rise = Rise { time: (cost_ms - usual_ms) / usual_ms.max(1.0) - tolls, tolls };
             let (level, wanted) = (cell[0].level.times(), elasticity.wanted(usual_ms, cost_ms));
             let stiffness = -elasticity.power * QUEUE_MS * cell.len() as f64 / cost_ms.max(1.0);
             let next = cell[0].level.next(wanted, stiffness, earlier);
@@ -183,14 +225,10 @@ impl<N: BaseNetwork> Origin<'_, N> {
                     if was_made != (copy == 1) {
                         // A trip that stays at home for want of a way is worth no more than the level says.
                         let first_level = (f64::from(copy) - luck).max(if was_made { 0.0 } else { level });
-                        let worth_ms =
-                            (f64::from(traveller.usual.cost_ms) * elasticity.worth(first_level)) as i64;
-                        let mut own = traveller.usual.halved().as_worth();
-                        own += now.halved().as_worth();
+                        let own = traveller.worth(elasticity.worth(first_level), rise, now);
                         let cost_ms = was_made.then(|| self.figures(trip).unwrap_or(now).cost_ms);
-                        let new_ms = cost_ms.map_or(0, |cost_ms| worth_ms - i64::from(cost_ms));
-                        tally +=
-                            Tally { new_ms, ..Tally { worth_ms, ..own } * if was_made { 1 } else { -1 } };
+                        let new_ms = cost_ms.map_or(0, |cost_ms| own.worth_ms - i64::from(cost_ms));
+                        tally += Tally { new_ms, ..own * if was_made { 1 } else { -1 } };
                     }
                     match (was_made, copy <= next_copies) {
                         (true, false) => self.drop_trip(trip.number),

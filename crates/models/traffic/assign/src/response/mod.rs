@@ -20,7 +20,8 @@ use tidewarp_model::{
     Array, Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Table, Time, Total,
     TotalFormat,
 };
-use tidewarp_traffic::Settings;
+use tidewarp_traffic::rules::{Class, MONEY_PARTS};
+use tidewarp_traffic::{Settings, aside_costs_table};
 
 use self::elastic::travellers_table;
 use self::trips::Origin;
@@ -62,6 +63,8 @@ pub struct Response<N> {
     task: Task,
     changes: Vec<TripChanges>,
     classes: usize,
+    /// By class, if the network names any.
+    money_an_hour: Vec<f64>,
     loading: EarlierRun,
     /// The plans as they were driven, and those that the next loading would have.
     driven: Option<EarlierRun>,
@@ -76,6 +79,8 @@ pub struct Response<N> {
     draw: u64,
     /// With the length of each arc.
     router: OnceLock<(Loaded, Landmarks, Array<f32>)>,
+    /// By origin and then by class, the time that its trips took, and their tolls in `MONEY_PARTS`.
+    costs: OnceLock<Array<[u64; 2]>>,
     /// The working memory of as many threads as have run it at once.
     idle: Mutex<Vec<Search>>,
 }
@@ -137,8 +142,10 @@ impl<N: BaseNetwork> Model for Response<N> {
                 Task::Swap | Task::Weigh { .. } => given::read(root, &roads)?,
                 Task::Observe { .. } | Task::Respond { .. } => Vec::new(),
             };
+            let money_an_hour = Vec::from_iter(roads.base.rules().classes.iter().map(Class::money_an_hour));
             Ok(Self {
-                classes: roads.base.rules().classes.len().max(1),
+                classes: money_an_hour.len().max(1),
+                money_an_hour,
                 roads,
                 task,
                 changes,
@@ -151,6 +158,7 @@ impl<N: BaseNetwork> Model for Response<N> {
                 seed: settings.seed,
                 draw: settings.seed.rotate_left(32) ^ keys.get("draw").integer(0..=u64::MAX)?,
                 router: OnceLock::new(),
+                costs: OnceLock::new(),
                 idle: Mutex::default(),
             })
         })
@@ -167,6 +175,7 @@ impl<N: BaseNetwork> Model for Response<N> {
     fn constants(&self, lps: &LpSet) -> Self::TileConstants {
         tidewarp_model::declare_long_work();
         self.router();
+        self.costs();
         let (mut earlier, before) = (<[Vec<u64>; 3]>::default(), self.before.as_ref());
         let next = self.task.writes_plans().then_some(&self.next);
         let sources = [next, before, before.filter(|_| self.sums_on)];
@@ -245,6 +254,31 @@ impl<N: BaseNetwork> Model for Response<N> {
 }
 
 impl<N: BaseNetwork> Response<N> {
+    /// Empty unless the trips are to be weighed.
+    fn costs(&self) -> &[[u64; 2]] {
+        let sum = || {
+            let mut costs = vec![[0; 2]; self.roads.base.intersections() as usize * self.classes];
+            self.loading.read(&aside_costs_table(), EarlierRun::ALL_ROWS, |row| {
+                let &[_, _, origin, class, travel_ms, toll] = row else { unreachable!() };
+                let own = &mut costs[origin as usize * self.classes + class as usize];
+                *own = [own[0] + travel_ms, own[1] + toll];
+            });
+            costs.into()
+        };
+        self.costs.get_or_init(|| match self.task {
+            Task::Weigh { .. } | Task::Respond { .. } => self.roads.shelf.get("costs", &[&self.loading], sum),
+            Task::Swap | Task::Observe { .. } => Vec::new().into(),
+        })
+    }
+
+    /// What the trips of one origin and class took as they were driven, with their tolls as time.
+    fn driven_ms(&self, origin: LpId, class: usize) -> i64 {
+        let [travel_ms, tolls] =
+            self.costs().get(origin as usize * self.classes + class).copied().unwrap_or_default();
+        let hours = self.money_an_hour.get(class).map_or(0.0, |money| tolls as f64 / MONEY_PARTS / money);
+        travel_ms as i64 + (hours * 3.6e6).round() as i64
+    }
+
     fn router(&self) -> &(Loaded, Landmarks, Array<f32>) {
         self.router.get_or_init(|| {
             let loaded = Loaded::read(&self.roads, &self.loading);

@@ -8,11 +8,12 @@ use tidewarp_model::{EarlierRun, LpId, Table};
 
 use crate::iteration::FinishedRun;
 
-/// Only the difference between two cases' `worth`, `new` and `half` means anything. All costs are the router's, with tolls as time.
+/// Only the difference between two cases' `worth`, `new` and `half` means anything. Tolls count as time, and all costs but `cost_ms`
+/// are the router's.
 #[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Tally {
-    /// Those that were driven.
+    /// Those that were driven, and what they took.
     pub trips: i64,
     pub cost_ms: i64,
     /// What the trips that only this case has are worth to their travellers, less the same of those that it lacks.

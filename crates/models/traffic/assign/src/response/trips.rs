@@ -73,10 +73,10 @@ impl<'a, N: BaseNetwork> Origin<'a, N> {
             Walks::of_plans(&origin.router().graph, plans.iter().map(|plan| (here, plan)), &tile.driven);
         for (place, plan) in plans.iter().enumerate().filter(|(_, plan)| !N::was_skipped(plan.trip)) {
             let figures = origin.along(Trip::of(plan), walks.route(place));
-            let cost_ms = figures.map_or(0, |it| it.cost_ms.into());
             origin.driven.insert(plan.trip, figures);
-            origin.add(0, plan.trip, Tally { trips: 1, cost_ms, ..Tally::default() });
+            origin.add(0, plan.trip, Tally { trips: 1, ..Tally::default() });
         }
+        (0..run.classes).for_each(|class| origin.tallies[class].cost_ms = run.driven_ms(here, class));
         origin
     }
 

@@ -87,6 +87,9 @@ impl<N: Network> Intersection<'_, '_, N> {
             counted.tolls = counted.tolls.saturating_add(toll);
             counted.bans_broken = counted.bans_broken.saturating_add(is_banned.into());
         }
+        if toll > 0 {
+            self.record_cost(trip, ends[0], 0, toll);
+        }
         if penalty_ms > 0 {
             let ms = Time::from(penalty_ms).min(self.model.settings.end - time) as u32;
             self.record(LedgerEntry::Penalty { exit, ms });

@@ -1,5 +1,6 @@
 //! The jobs that can be reached from each zone, by the skims.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
@@ -7,24 +8,37 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::{Float32Type, Int64Type};
 use tidewarp_model::Time;
 
-use super::Case;
 use super::areas::Areas;
-use super::travel::Travel;
+use super::{Case, Measured};
 use crate::parts::column;
 use crate::roads::Roads;
 
 const SKIMS: &str = "skims.parquet";
 
-/// By zone and class, in the period in which most trips leave. `None` without jobs or skims.
-pub fn jobs_in_reach(
-    case: &Case,
-    roads: &Roads,
-    areas: &Areas,
-    travel: &Travel,
-    minutes: u32,
-) -> Result<Option<Vec<Vec<f64>>>> {
-    let Some(jobs) = &areas.jobs else { return Ok(None) };
-    let Some(bytes) = case.skims_in.read(SKIMS)? else { return Ok(None) };
+/// By the start of a period of the skims, and then by zone and class.
+type ByPeriod = BTreeMap<Time, Vec<Vec<f64>>>;
+
+/// Gives each case those of the period in which most of the base's trips leave, among those that both have. Cases of different
+/// times of day have none in common, and each then takes its own busiest.
+pub fn keep_one_period(own: &mut (Measured, ByPeriod), base: Option<&mut (Measured, ByPeriod)>) {
+    let shared = base.as_ref().and_then(|base| busiest(base, |start| own.1.contains_key(&start)));
+    for case in [own].into_iter().chain(base) {
+        let period = shared.or_else(|| busiest(case, |_| true));
+        case.0.jobs_in_reach = period.and_then(|start| case.1.remove(&start));
+    }
+}
+
+/// The first of equals.
+fn busiest((case, periods): &(Measured, ByPeriod), may_be: impl Fn(Time) -> bool) -> Option<Time> {
+    let ends = periods.keys().skip(1).copied().chain([Time::MAX]);
+    let spans = periods.keys().copied().zip(ends).filter(|&(start, _)| may_be(start));
+    spans.min_by_key(|&(start, end)| Reverse(case.travel.departures_in([start, end]))).map(|(start, _)| start)
+}
+
+/// There are none without jobs or skims.
+pub fn jobs_in_reach(case: &Case, roads: &Roads, areas: &Areas, minutes: u32) -> Result<ByPeriod> {
+    let Some(jobs) = &areas.jobs else { return Ok(ByPeriod::new()) };
+    let Some(bytes) = case.skims_in.read(SKIMS)? else { return Ok(ByPeriod::new()) };
     case.skims_in.check_as_written(SKIMS.as_ref(), &bytes)?;
     let numbers = HashMap::<_, _>::from_iter(
         areas.zones.iter().zip(0_usize..).map(|((id, _), number)| (id.as_str(), number)),
@@ -50,11 +64,5 @@ pub fn jobs_in_reach(
             }
         }
     }
-    let ends = Vec::from_iter(periods.keys().skip(1).copied().chain([Time::MAX]));
-    let busiest = periods
-        .into_iter()
-        .zip(ends)
-        .rev()
-        .max_by_key(|&((start, _), end)| travel.departures_in([start, end]));
-    Ok(busiest.map(|((_, reached), _)| reached))
+    Ok(periods)
 }

@@ -77,6 +77,7 @@ impl ZoneData {
             });
             Ok(())
         })?;
+        table.refuse_a_multiple_in_title("write the jobs in full, and take the word out of the title")?;
         ensure!(!rows.is_empty(), "{}: it has no rows", file.display());
         Ok(Self { rows, has: [district, jobs].map(|column| column.is_some()), unused: table.remainder() })
     }
@@ -137,6 +138,15 @@ impl Areas {
     /// That of a trip from this intersection and zone, or of a link that ends there.
     pub fn district(&self, intersection: u32, zone: Option<u32>) -> Option<u32> {
         self.district_of.get(if self.are_outlined { intersection } else { zone? } as usize).copied()
+    }
+
+    /// For trips that have no zone, such as a project adds at a node that several share.
+    pub fn doubt_zones_at(&mut self, origins: &BTreeSet<u32>, roads: &Roads) {
+        let is_shared = |node: &u32| origins.contains(node) && self.of_trips.only_one_at(*node).is_none();
+        let zones = (0..).zip(roads.labels().into_iter().flat_map(|labels| &labels.zoning.zones));
+        let doubted =
+            Vec::from_iter(zones.filter(|(_, zone)| zone.intersections.iter().any(is_shared)).map(|it| it.0));
+        self.unknown_zones.extend(doubted);
     }
 
     pub fn new(roads: &Roads, data: Option<&ZoneData>, outlines: Option<&Districts>) -> Result<Self> {

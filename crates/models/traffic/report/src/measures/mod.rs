@@ -13,6 +13,7 @@ mod rates;
 mod seeds;
 mod sheet;
 mod travel;
+mod trip_mix;
 
 use std::path::PathBuf;
 
@@ -32,6 +33,8 @@ use crate::roads::Roads;
 
 const UNKNOWN_ZONES: &str = "Zones that share a node have no figures, since this network does not say which trips are whose. \
                              Import it again.";
+const ZONES_OF_NEW_TRIPS: &str = "Zones have no figures if the project adds trips at a node that they share, since it is not known \
+                                  whose those are.";
 const NO_LEDGER: &str = "Links have no delays, since the run could not be driven again here with the same events. \
                          Use a machine with 2 kB of memory for each intersection, or run it with `output.aside_ledger = true`.";
 const NO_SPEEDS: &str = "There are no emissions, since the run could not be driven again here with the same events. \
@@ -151,21 +154,25 @@ pub fn measure(
     let measured = |case: &Case| {
         let roads = Roads::of(&case.run.scenario)?.context("it is not a run of road traffic")?;
         rates.of(&roads.rules.classes)?;
-        let areas = Areas::new(&roads, zone_data.as_ref(), districts.as_ref())?;
+        let mut areas = Areas::new(&roads, zone_data.as_ref(), districts.as_ref())?;
         let (travel, links) =
             rayon::join(|| Travel::read(case, &roads, &areas, &rates), || LinkSums::read(case, &roads));
         let (travel, links) = (travel?, links?);
-        let jobs_in_reach = access::jobs_in_reach(case, &roads, &areas, &travel, wishes.within)?;
-        anyhow::Ok(Measured { roads, areas, travel, links, jobs_in_reach })
+        areas.doubt_zones_at(&travel.origins_of_no_zone, &roads);
+        let by_period = access::jobs_in_reach(case, &roads, &areas, wishes.within)?;
+        anyhow::Ok((Measured { roads, areas, travel, links, jobs_in_reach: None }, by_period))
     };
     let (own, base) = rayon::join(|| measured(case), || base.map(measured).transpose());
-    let (own, base) = (own?, base?);
+    let (mut own, mut base) = (own?, base?);
+    access::keep_one_period(&mut own, base.as_mut());
+    let (own, base) = (own.0, base.map(|it| it.0));
     if own.areas.jobs.is_some() && own.jobs_in_reach.is_none() {
         warnings.push("Jobs within reach are left out, since only a study or a comparison has the skims that they need.".into());
     }
     let [classes, zones, districts] = travel::sheets(&own, base.as_ref(), &rates, wishes);
     if [&own].into_iter().chain(&base).any(|case| !case.areas.unknown_zones.is_empty()) {
-        warnings.push(UNKNOWN_ZONES.into());
+        warnings
+            .push(if own.areas.of_trips.are_listed() { ZONES_OF_NEW_TRIPS } else { UNKNOWN_ZONES }.into());
     }
     if [&own].into_iter().chain(&base).any(|case| !case.links.has_ledger) {
         warnings.push(NO_LEDGER.into());
@@ -189,7 +196,7 @@ pub fn measure(
     let record = json!({ "name": name, "sample_ranges": ranges, "units": wishes.units.names(), "seeds": own.travel.seeds(), "totals": classes.record(0), "warnings": warnings });
     let mut layer = Vec::new();
     write_sheet(&own.roads, links.sheet.headings(), &links.links, links.sheet.rows(), &mut layer)?;
-    let page = page::html(record.clone(), &own, [&classes, &zones, &districts], &links);
+    let page = page::html(record.clone(), (&own, base.as_ref()), [&classes, &zones, &districts], &links);
     let files = vec![
         ("classes.csv", classes.csv()),
         ("zones.csv", zones.csv()),

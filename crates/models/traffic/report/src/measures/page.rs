@@ -13,7 +13,7 @@ const MOST_DRAWN: usize = 40_000;
 
 pub fn html(
     mut data: Value,
-    own: &Measured,
+    (own, base): (&Measured, Option<&Measured>),
     [classes, zones, districts]: [&Sheet; 3],
     links: &LinkSheet,
 ) -> String {
@@ -49,7 +49,9 @@ pub fn html(
     data["has_delays"] = own.links.has_ledger.into();
     data["lines"] = greatest("volume", MOST_DRAWN).map(line).collect();
     let of_all = records(zones).into_iter().filter(|zone| zone["class"] == "all").zip(&own.areas.zones);
-    data["zones"] = of_all.map(|(zone, (_, at))| json!([at, zone])).collect();
+    let of_mix =
+        base.map(|base| own.minutes_of_mix(base)).into_iter().flatten().chain(std::iter::repeat(0.0));
+    data["zones"] = of_all.zip(of_mix).map(|((zone, (_, at)), minutes)| json!([at, zone, minutes])).collect();
     data["classes"] = records(classes).into();
     data["districts"] = records(districts).into();
     let scripts = [&SCRIPTS[..], &[crate::PLAIN_MAP, include_str!("../../assets/measures.js")]].concat();

@@ -67,6 +67,11 @@ impl Rates {
                     let fix = "give each class rows of its own, under a column `class`, and each pollutant one column";
                     return Err(table.heading_place().error(problem, fix).into());
                 }
+                Some((name, _)) if pollutants.contains(&name) => {
+                    let problem = format!("`{name}` has two columns, so it would count twice");
+                    let fix = "keep one. If they are for different classes, give each class rows of its own, under a column `class`";
+                    return Err(table.heading_place().error(problem, fix).into());
+                }
                 Some((name, size)) => {
                     pollutants.push(name);
                     columns.push((table.take(at), size));

@@ -1,6 +1,6 @@
 //! Sums `trips` by class, and by the zone and the district that they start in.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Result;
 use serde_json::Value;
@@ -11,6 +11,7 @@ use super::emissions;
 use super::rates::Rates;
 use super::seeds::{Start, TripGroup};
 use super::sheet::{Figures, Ranges, Sheet};
+use super::trip_mix::TripMix;
 use super::{Case, Measured, Wishes};
 use crate::interval::{CONFIDENCE, Confidence};
 use crate::roads::Roads;
@@ -49,6 +50,10 @@ pub struct Travel {
     pub emitting_seeds: usize,
     /// By minute.
     departures: BTreeMap<Time, u64>,
+    /// Under the first seed.
+    pub mix: TripMix,
+    /// Those of the trips whose zone is not known.
+    pub origins_of_no_zone: BTreeSet<u32>,
 }
 
 impl Source {
@@ -82,10 +87,13 @@ impl Travel {
             own.travel_ms += travel_ms;
             own.delay_ms += delay_ms;
         };
-        let (mut of_run, mut departures) = (ByOrigin::new(), BTreeMap::new());
+        let (mut of_run, mut departures, mut mix) = (ByOrigin::new(), BTreeMap::new(), TripMix::default());
+        let mut starts_of_run = BTreeSet::new();
         case.read("trips", |row| {
             let (trip, depart) = TripGroup::of_trip(row, &areas.of_trips);
             add(&mut of_run, &trip);
+            mix.add(trip, row, areas);
+            starts_of_run.extend(Some(trip.start).filter(|it| it.zone.is_none() && !areas.zones.is_empty()));
             *departures.entry(depart / 60_000).or_default() += 1;
         })?;
         let of_seed = |groups: &Vec<TripGroup>| {
@@ -100,7 +108,10 @@ impl Travel {
         for (sums, emitted) in sums.iter_mut().zip(emitted) {
             emitted.into_iter().for_each(|(source, grams)| sums.entry(source).or_default().grams = grams);
         }
-        Ok(Self { sums, emitting_seeds, departures })
+        let starts = case.seeds.iter().flat_map(|seeds| seeds.trips.iter().flatten()).map(|it| it.start);
+        let starts = starts.chain(starts_of_run.into_iter().filter(|_| case.seeds.is_none()));
+        let origins_of_no_zone = starts.filter(|it| it.zone.is_none()).map(|it| it.origin).collect();
+        Ok(Self { sums, emitting_seeds, departures, mix, origins_of_no_zone })
     }
 
     pub fn seeds(&self) -> usize {

@@ -102,6 +102,13 @@ impl Responder {
         own.map(|own| start.with_trips(runner, name, changes, &own.changes)).transpose()
     }
 
+    /// Comes before any iteration.
+    pub fn prepare(&self, search: &mut Equilibrium) {
+        if self.elasticity.is_some() || !self.trips.is_empty() {
+            search.tell_costs();
+        }
+    }
+
     /// Follows each iteration.
     pub fn respond(&mut self, runner: &mut SideRunner, search: &mut Equilibrium) -> Result<()> {
         let done = self.runs.len();

@@ -105,7 +105,7 @@ impl Seed {
 }
 
 /// A figure of one class in the base and with the project, over the seeds and the averaged iterations.
-pub fn means(seeds: &[Seed], class: usize, figure: fn(Account) -> f64) -> [f64; 2] {
+fn means(seeds: &[Seed], class: usize, figure: fn(Account) -> f64) -> [f64; 2] {
     let of_case = |case: &Case| mean(later_half(&case.accounts).iter().map(|classes| figure(classes[class])));
     [mean(seeds.iter().map(|it| of_case(&it.base))), mean(seeds.iter().map(|it| of_case(&it.project)))]
 }
@@ -146,7 +146,7 @@ pub struct ClassSurplus {
 }
 
 /// An appraisal sets these against the time, the tolls and the distance that the project adds.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Worth {
     pub vehicle_hours: f64,
     pub tolls: f64,

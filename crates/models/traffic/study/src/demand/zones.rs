@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use tidewarp_assign::Tally;
-use tidewarp_import::{as_text, csv_table};
+use tidewarp_import::{as_id, as_text, csv_table};
 
-use super::surplus::{Part, classes_of, means};
+use super::surplus::{Part, classes_of};
 use crate::cases::Cases;
 use crate::names::roads_of;
 use crate::runner::ChainRunner;
@@ -26,29 +26,20 @@ pub fn write(runner: &mut ChainRunner, cases: &Cases, verdict: &mut Verdict) -> 
     let zones = roads.labels().map(|labels| (labels.zoning.trip_zones(), &labels.zoning.zones));
     // A node that is in no zone, or in several, stands for itself. A generated city has too many for that.
     let place_of = |origin| zones.as_ref().map(|(zones, _)| zones.only_one_at(origin).ok_or(origin));
-    let (mut sums, mut of_classes) =
-        (BTreeMap::<_, [Tally; 2]>::new(), vec![[Tally::default(); 2]; classes.len()]);
+    let mut sums = BTreeMap::<_, [Tally; 2]>::new();
     for (case, branches) in cases.pair(0, 0).into_iter().enumerate() {
         for branch in branches {
             let id = &branch.responder.runs.last().context("demand has not responded")?.id;
             Tally::each_sum(&runner.chain.fetch(id)?, |origin, class, tally| {
                 sums.entry((place_of(origin), class)).or_default()[case] += tally;
-                of_classes[class][case] += tally;
             });
             runner.chain.keep_only_here(id)?;
         }
     }
     let each = cases.expansion / (verdict.seeds.len() * verdict.iterations.div_ceil(2)) as f64;
-    let costs =
-        Vec::from_iter((0..classes.len()).map(|at| means(&verdict.seeds, at, |it| it.hours + it.tolls)));
     let rows = sums.iter().map(|(&(place, class), [base, project])| {
-        // The router's costs only share out those that were driven.
-        let cost = |case: usize, own: &Tally| {
-            costs[class][case] * own.cost_ms as f64 / of_classes[class][case].cost_ms.max(1) as f64
-        };
         let gain = |field: fn(&Tally) -> i64| each * (field(project) - field(base)) as f64 / 3.6e6;
-        let (surplus, new) =
-            (gain(|it| it.worth_ms) + cost(0, base) - cost(1, project), gain(|it| it.new_ms));
+        let (surplus, new) = (gain(|it| it.worth_ms - it.cost_ms), gain(|it| it.new_ms));
         let zone = match place.zip(zones.as_ref()) {
             Some((Ok(zone), (_, all))) => all[zone as usize].id.clone(),
             Some((Err(node), _)) => format!("node {}", roads.intersection_name(node)),
@@ -70,7 +61,6 @@ pub fn write(runner: &mut ChainRunner, cases: &Cases, verdict: &mut Verdict) -> 
         zones.truncate(LISTED);
     }
     let rounded = |figure: f64| (1e4 * figure).round() / 1e4 + 0.0;
-    let rows =
-        rows.iter().map(|(zone, class, figures)| (as_text(zone), as_text(class), figures.map(rounded)));
+    let rows = rows.iter().map(|(zone, class, figures)| (as_id(zone), as_text(class), figures.map(rounded)));
     Ok(runner.chain.folder().write(TABLE, &csv_table(HEADINGS, rows))?)
 }

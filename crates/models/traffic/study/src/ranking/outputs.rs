@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewarp::{Chain, Folder};
@@ -15,6 +15,7 @@ use super::order::{Measure, Order, per_cost};
 use crate::cases::{BASE, Cases, Stage};
 use crate::changed_links::ChangedLink;
 use crate::interval::Interval;
+use crate::judged::Judgement;
 use crate::outputs::write_iterations;
 use crate::page;
 use crate::rounds::Figure;
@@ -69,6 +70,23 @@ pub struct Ranked {
     /// `None` until it has had an iteration.
     #[serde(flatten)]
     verdict: Option<Verdict>,
+}
+
+impl Ranked {
+    pub(crate) fn judgement(self) -> Result<Judgement> {
+        let Self { project, verdict, settled, changes, warnings, .. } = self;
+        let verdict = verdict.with_context(|| format!("the ranking has no verdict of `{project}`"))?;
+        let settled = Some(settled);
+        Ok(Judgement {
+            project,
+            verdict,
+            settled,
+            changes,
+            warnings,
+            objection: None,
+            has_drifted_base: false,
+        })
+    }
 }
 
 pub(super) fn save(

@@ -38,6 +38,11 @@ impl Ranking {
             bail!("the ranking in {path} has not finished; `tidewarp resume {path}` carries it on");
         }
         ensure!(
+            !Chain::is_inherited_in(folder)?,
+            "an earlier release made the ranking in {}, by rules of its own; give its study instead, with the projects' files",
+            folder.path().display()
+        );
+        ensure!(
             !matches!(asked.terms.demand, Demand::Given(_)),
             "the base of the ranking in {} was weighed against its projects' own demands; give its study instead",
             folder.path().display()
@@ -63,7 +68,8 @@ impl Ranking {
     }
 }
 
-/// Lets go of a ranking's runs, but keeps in its folder what a project's maps are made of: the routes that each case last drove.
+/// Lets go of a ranking's runs, but keeps in its folder what a project's maps are made of: the routes that each case last
+/// drove, and the base's at each stage.
 pub fn keep_last_routes(runner: &mut ChainRunner, cases: &Cases) -> Result<()> {
     let areas = || cases.trials.iter().filter_map(|trial| trial.areas.last());
     let branches = || cases.base.iter().chain(areas().flat_map(|area| area.branches()));
@@ -76,8 +82,9 @@ pub fn keep_last_routes(runner: &mut ChainRunner, cases: &Cases) -> Result<()> {
             [&last.plans].into_iter().chain(search.cordon().is_none().then_some(&last.loading))
         })
     });
+    let of_stages = cases.base.iter().flat_map(|it| &it.passed_stages);
     let kept: Vec<&FinishedRun> =
-        routes.chain(responses).chain(areas().flat_map(|area| area.cordons())).collect();
+        routes.chain(responses).chain(of_stages).chain(areas().flat_map(|area| area.cordons())).collect();
     for run in &kept {
         // One that was taken over may have been let go of already.
         if !runner.chain.has_discarded(&run.id) {

@@ -1,4 +1,5 @@
-//! How a ranking ends: each case's last loadings are driven again, for the distances that an appraisal needs.
+//! How a ranking ends: the loadings with which each project's last round ended are driven again, its own and its base's, for the
+//! distances that an appraisal needs.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +9,7 @@ use tidewarp_traffic::trips_table;
 
 use super::Ranking;
 use crate::cases::{BASE, Cases};
-use crate::last_loadings::{Counted, Sums, count, last};
+use crate::last_loadings::{Counted, Driven, Sums};
 use crate::names::roads_of;
 use crate::outputs::{RankedSeed, Travel, write_ranked_travel};
 use crate::runner::ChainRunner;
@@ -24,26 +25,31 @@ pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Resul
         let own = super::name_for_runs(index);
         let has_own_base = cases.trials[index].areas[effort.area].region.is_some();
         let base = if has_own_base { format!("{BASE}-of-{own}") } else { BASE.into() };
-        let [bases, projects] = cases.pair(index, effort.area);
-        for (seed, both) in (1..).zip(bases.iter().zip(projects).take(effort.seeds)) {
-            let names = [&base, &own].map(|case| format!("seed-{seed}-{case}-volumes"));
-            branches.extend(names.clone().into_iter().zip([&both.0.equilibrium, &both.1.equilibrium]));
+        for (seed, both) in (1..).zip(Driven::pairs(cases, index)?) {
+            let names = [both[0].name_for(seed, &base), both[1].name_for(seed, &own)];
+            branches.extend(names.clone().into_iter().zip(both));
             pairs.push((index, has_own_base, seed, names));
         }
     }
     let mut loadings = Vec::new();
-    for (name, &branch) in &branches {
-        loadings.push((name, branch, runner.as_driven(branch, last(branch)?, name)?));
+    for (name, &driven) in &branches {
+        loadings.push((name, driven, runner.as_driven(driven.search, driven.iteration, name)?));
     }
 
     // A generated city has too many trips to list.
     let is_imported = roads_of(runner.chain.scenario())?.is_imported();
     let sums = Sums { trips: is_imported, most_speeds: is_imported.then_some(MOST_SPEEDS) };
     let (trips, zones) = (is_imported.then(|| trips_table(cases.classes.len())), TripZones::default());
-    let travels = runner.side_by_side(&mut loadings, |runner, (name, branch, loading)| {
-        let id = count(runner, name, branch, loading.clone(), sums)?.id;
+    let travels = runner.side_by_side(&mut loadings, |runner, (name, driven, loading)| {
+        let id = driven.count(runner, name, loading.clone(), sums)?.id;
         let run = runner.side.chain().fetch(&id)?;
-        let counted = Counted { run, trips: trips.as_ref(), has_speeds: is_imported, zones: &zones };
+        let counted = Counted {
+            run,
+            trips: trips.as_ref(),
+            has_speeds: is_imported,
+            zones: &zones,
+            copied_classes: None,
+        };
         let travel = Travel::new(counted.groups(&Default::default()));
         runner.side.chain().keep_only_here(&id)?;
         Ok((id, travel, runner.cpu_s))
@@ -55,7 +61,10 @@ pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Resul
         cpu_s[index] += names[usize::from(!has_own_base)..].iter().map(|name| travels[name].2).sum::<f64>();
         let mut volumes = |name| {
             let run = runner.chain.fetch(&travels[name].0)?;
-            anyhow::Ok(Counted { run, trips: None, has_speeds: false, zones: &zones }.volumes())
+            anyhow::Ok(
+                Counted { run, trips: None, has_speeds: false, zones: &zones, copied_classes: None }
+                    .volumes(),
+            )
         };
         let volumes = [volumes(&names[0])?, volumes(&names[1])?];
         seeds.push(RankedSeed::new(

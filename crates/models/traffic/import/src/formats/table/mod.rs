@@ -228,6 +228,11 @@ impl Table {
         Some(self.rows.field(column?)).filter(|text| !is_blank(text))
     }
 
+    /// A word such as `NA`, which [`Self::text`] takes for an empty cell.
+    pub fn word_for_blank(&self, column: Column) -> Option<&str> {
+        Some(self.rows.field(column?)).filter(|text| !text.is_empty() && is_blank(text))
+    }
+
     pub fn id(&self, column: Column) -> Option<&str> {
         self.text(column).map(plain_id)
     }
