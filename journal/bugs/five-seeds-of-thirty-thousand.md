@@ -1,6 +1,6 @@
 # Five seeds of thirty thousand
 
-**One is open, and so is [a sixth](#a-sixth-from-20000-more).** The project's own campaign found them, from seed 9400000000 at `5bfc0b4b`. None had a wrong row. The first four are kept in `testing/simulator/cases`.
+**One is open.** The project's own campaign found them, from seed 9400000000 at `5bfc0b4b`. None had a wrong row. The first four are kept in `testing/simulator/cases`.
 
 | seed | complaint | case | attempts of 16 that failed before |
 |---|---|---|---:|
@@ -18,6 +18,9 @@ and one of the other, passed for all three. Faults had destroyed every copy of t
 
 Now a manifest is copied only as some disk has it: the checkpoint's own file, or else the one that owes it. The simulator checks each such copy against the first of its id.
 A digest of the holders in each heartbeat would also have told the versions apart, but it changes the messages, and leaves two files under one name.
+
+Seeds 8420002784, 8420003070 and 8420002585, which independent testing drew at `5bfc0b4b`, are this bug too. With only that check added, each shows such a copy before it fails.
+The first left parts on one copy, and the second restated a finish whose parts were lost. They are kept as `altered-manifest-hides-short-parts` and `altered-manifest-hides-lost-parts`.
 
 ## An abdication that nobody could take up
 
@@ -48,13 +51,11 @@ Both switches are for experiments, and pacing is the cure. A test would take min
 
 ## A sixth, from 20,000 more
 
-Seed 9500016086 is open too. A deposed coordinator, cut off from most machines, logs that the record has gone back in time, as it does on hearing an epoch above its own.
-Under the next coordinator but one, a run then names no GVT, though the register lost nothing. We suspect that its doubt reaches the others through the disks' catalogs, but have not traced that.
-Asking the register before doubting the record may be the cure, and has not been tried. Its test is in `testing/simulator/tests/sim/known_bugs.rs`.
+Seed 9500016086 showed [a deposed coordinator that doubted the record](deposed-coordinator-doubts-the-record.md).
 
 ## Five more, from 100,000
 
-These were at `318c9a8d`, before the three mends above. Seed 9600045806 found two manifests with one id, and passes with them. The other four are two open bugs, each with a test beside the sixth's.
+These were at `318c9a8d`, before the three mends above. Seed 9600045806 found two manifests with one id, and passes with them. The other four are two open bugs, each with a test in `testing/simulator/tests/sim/known_bugs.rs`.
 
 - **9600033273 and 9600035288.** After the record is lost, a run is called finished once one disk has its last manifest and every piece is found. That rule is new, and ended a 503 that could last for ever.
   The checker demands that every host in reach has the manifest first, and we have left it so. Its check that every piece was held passes, and no GVT is named.

@@ -2,19 +2,21 @@
 //!
 //! The run's last manifest lists all that it must keep. Repairs, their metric and drains all go by what is found here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{CopysetId, Lineage, ManifestSummary, Outcome};
+use tidewarp_checkpoint::{Address, CopysetId, Group, Lineage, ManifestSummary, Outcome};
 use tidewarp_messages::copysets::Spread;
 use tidewarp_messages::{AgentHeartbeat, HeldManifest, RunHoldings};
 
+use super::groups::Keepers;
 use super::placement::SPARE_COPIES;
 use super::recovery::is_left_unpublished;
 use super::roster::Roster;
+use super::spacing::Spacing;
 
 pub struct Breach {
-    /// Whether each piece has its copies, and there are only spare ones to make or a checkpoint to look into.
+    /// Whether each piece has its copies, and there are only spare ones to make, copies to move further apart or a checkpoint to look into.
     pub is_slight: bool,
     /// Of the piece that has the fewest, with those on machines that are draining.
     pub copies: usize,
@@ -47,18 +49,20 @@ impl Breach {
         let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
         let mut facts = Facts { changes_of_machines: roster.detector.changes, files_lost: 0, is_stopped };
         let (mut holders, mut usable, mut copysets) = (BTreeMap::<CopysetId, Vec<_>>::new(), Vec::new(), 1);
-        let (mut with_scenario, mut fit) = (0, 0);
+        let (mut with_scenario, mut groups, mut fit) = (Vec::new(), BTreeSet::new(), 0);
         for (machine, heartbeat, holdings) in roster.holdings(entry.run()) {
             if let Some(held) = holdings.and_then(|it| whole(it, entry)) {
                 held.own_copysets
                     .iter()
                     .for_each(|&it| holders.entry(it).or_default().push((machine, heartbeat)));
+                groups.extend(&held.groups);
                 // An offered checkpoint that it does not account for has no known holder.
                 let omits_offer = entry.manifest != entry.saved && !held.owed.contains(&entry.manifest);
                 copysets = held.copysets + usize::from(omits_offer);
             }
-            with_scenario +=
-                usize::from(!heartbeat.is_draining() && holdings.is_some_and(|it| has_spares(it, entry)));
+            if !heartbeat.is_draining() && holdings.is_some_and(|it| has_spares(it, entry)) {
+                with_scenario.push(machine);
+            }
             usable.extend(heartbeat.can_keep_copies().then(|| heartbeat.site()));
             fit += usize::from(heartbeat.is_fit());
             facts.files_lost += holdings.map_or(0, |holdings| holdings.losses.into());
@@ -71,14 +75,28 @@ impl Breach {
             staying.clone().count() >= copies && Spread::of(copies, staying) >= wanted
         };
         let is_slight = fewest.is_some() && holders.values().all(is_met);
-        let lacks_spares = with_scenario < fit.min(copies + SPARE_COPIES);
-        (!is_slight || lacks_spares || has_news).then(|| Self {
-            is_slight,
-            copies: fewest.unwrap_or(0),
-            facts,
-            is_plain: fewest.is_some() && !has_news,
-        })
+        let lacks_spares = with_scenario.len() < fit.min(copies + SPARE_COPIES);
+        (!is_slight || lacks_spares || has_news || lies_too_near(&with_scenario, groups, copies, roster))
+            .then(|| Self {
+                is_slight,
+                copies: fewest.unwrap_or(0),
+                facts,
+                is_plain: fewest.is_some() && !has_news,
+            })
     }
+}
+
+fn lies_too_near(
+    with_scenario: &[&Address],
+    mut groups: BTreeSet<&Group>,
+    copies: usize,
+    roster: &Roster,
+) -> bool {
+    let spacing = Spacing::of(roster, copies);
+    groups.retain(|it| !spacing.are_apart(&***it));
+    let can_be_parted = |keepers: Keepers| groups.iter().any(|it| keepers.is_too_near(it, &roster.groups));
+    !spacing.are_apart(with_scenario.iter().copied())
+        || (!groups.is_empty() && Keepers::of(roster, copies).is_some_and(can_be_parted))
 }
 
 /// Whether a machine has the last manifest and the scenario.

@@ -56,6 +56,7 @@ mod rounds;
 mod rounds_tests;
 mod search;
 mod slack;
+mod spacing;
 mod stage;
 mod status;
 mod submissions;
@@ -424,10 +425,7 @@ impl Coordinator {
     ) {
         self.read_clock(now);
         if self.record.has_forgotten(heartbeat.highest_epoch) {
-            tracing::error!(
-                "the record has gone back in time, so it is checked against the disks as if it were new"
-            );
-            self.begin_again(now);
+            return self.doubt_record();
         }
         self.is_review_due |= self.record.census == Census::NotTaken
             || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());

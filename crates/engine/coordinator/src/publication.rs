@@ -11,6 +11,7 @@ use tidewarp_messages::{Broadcast, ToAgent, Tree};
 use super::context::{JobContext, JobEvent};
 use super::members::Members;
 use super::roster::Roster;
+use super::spacing::Spacing;
 use super::telemetry::SaveStep;
 use crate::outbox::Outbox;
 use crate::{Entry, Standing};
@@ -24,6 +25,8 @@ pub struct Copies {
     sites: BTreeMap<Address, (Option<Arc<str>>, u128)>,
     copies: usize,
     wanted: Spread,
+    /// It asks for no more than every copyset gives.
+    spacing: Spacing,
 }
 
 impl Copies {
@@ -36,7 +39,10 @@ impl Copies {
         let members =
             |holders: &Vec<Address>| holders.iter().filter(|it| tree.rank(it).is_some()).cloned().collect();
         let owned = |Site { zone, chassis }| (zone.map(Into::into), chassis);
+        let mut spacing = Spacing::of(roster, tree.copies());
+        (0..tree.members.len()).for_each(|rank| spacing.least = spacing.gap(tree.copyset(rank)));
         Self {
+            spacing,
             holders: found.iter().map(|(&piece, holders)| (piece, members(holders))).collect(),
             lost,
             sites: tree.members.iter().map(|it| (it.clone(), owned(roster.site_of(it)))).collect(),
@@ -45,7 +51,7 @@ impl Copies {
         }
     }
 
-    /// Has every piece that is short of copies or zones sent to more members, within its holder's copyset if it can.
+    /// Has every piece that is short of copies, zones or distance sent to more members, within its holder's copyset if it can.
     pub fn repair(
         &self,
         epoch: EpochId,
@@ -94,7 +100,7 @@ impl Copies {
     fn meet_the_rule(&self, piece: PieceId, holders: &BTreeSet<Address>) -> bool {
         match piece.kind {
             PieceKind::Scenario => self.sites.keys().all(|member| holders.contains(member)),
-            _ => self.spread(holders) >= self.wanted,
+            _ => self.spread(holders) >= self.wanted && self.spacing.are_apart(holders),
         }
     }
 

@@ -31,6 +31,8 @@ pub struct Replication {
     pub recorded: u64,
     /// Whether the copy is known to have all that the record leaves out. Until then nothing is decided.
     pub is_whole: bool,
+    /// The first revision since a machine showed an epoch that the record has never had.
+    doubted_in: Option<u64>,
     changes_in_record: usize,
     /// In comparisons, since the last tick.
     pub items_sent: usize,
@@ -48,6 +50,7 @@ impl Replication {
             changes: record.recent.iter().map(|(revision, item)| (*revision, item.run())).collect(),
             recorded: record.revision,
             is_whole: false,
+            doubted_in: None,
             changes_in_record: config.changes_in_record,
             items_sent: 0,
         }
@@ -189,6 +192,18 @@ impl Coordinator {
         self.replication.recorded = recorded.revision;
         self.record.trim(self.replication.changes_in_record, recorded.revision);
         self.ask_for_receipts(before, new.into_iter().map(Item::run), outbox);
+        if self.replication.doubted_in.is_some_and(|it| it <= recorded.revision) {
+            tracing::error!(
+                "the record has gone back in time, so it is checked against the disks as if it were new"
+            );
+            self.begin_again(self.now);
+        }
+    }
+
+    /// For a heartbeat with an epoch that the record has never had. That is most likely a successor's, unless the register still takes
+    /// a write from here. Until then the machine counts as unheard.
+    pub(super) fn doubt_record(&mut self) {
+        self.replication.doubted_in.get_or_insert_with(|| self.record.change().revision);
     }
 
     /// For a record that has lost writes, or has outlived every copy that had what it leaves out.
@@ -199,7 +214,7 @@ impl Coordinator {
         let lineage = Lineage::draw(self.record.incarnation ^ now.as_nanos() as u64);
         self.replication.merge_recorded(u64::MAX);
         self.record.begin_again(lineage, &self.replication.copy);
-        self.replication.is_whole = true;
+        (self.replication.is_whole, self.replication.doubted_in) = (true, None);
         self.roster.forget_census();
         self.drop_confirmations();
     }

@@ -25,12 +25,6 @@ fn a_run_should_keep_its_size_under_a_slow_coordinator() {
 
 /// A known issue: see `journal/bugs/five-seeds-of-thirty-thousand.md`.
 #[test]
-fn a_run_should_name_its_gvt_though_a_deposed_coordinator_doubts_the_record() {
-    fail_with("no GVT is named", &["deposed-coordinator-doubts-the-record"]);
-}
-
-/// A known issue: see `journal/bugs/five-seeds-of-thirty-thousand.md`.
-#[test]
 fn a_finish_that_is_found_should_reach_every_host_before_it_is_told() {
     fail_with("a host in reach lacks its last manifest", &["finish-is-not-on-every-host"]);
 }

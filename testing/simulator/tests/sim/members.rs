@@ -7,15 +7,19 @@ use tidewarp_simulator::{Aim, Fault, Mark, Plan, PlannedFault, Script};
 use crate::wire::{finish, quiet_plan};
 
 /// Takes its victims in turn, but never the coordinator.
-struct Victims(std::ops::Range<usize>);
+struct Victims(std::slice::Iter<'static, usize>);
 
 impl Script for Victims {
     fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
-        Aim { victim: self.0.find(|&it| Some(it) != coordinator), length: Duration::from_secs(3), ..drawn }
+        Aim {
+            victim: self.0.by_ref().copied().find(|&it| Some(it) != coordinator),
+            length: Duration::from_secs(3),
+            ..drawn
+        }
     }
 }
 
-/// A run on the first two of ten machines.
+/// A run on the first and the sixth of ten machines.
 fn plan(seed: u64, faults: &[Fault]) -> Plan {
     let mut plan = quiet_plan(seed);
     (plan.cluster.machines, plan.cluster.work_time) = (10, Duration::from_millis(3));
@@ -29,8 +33,8 @@ fn plan(seed: u64, faults: &[Fault]) -> Plan {
 }
 
 /// How often it goes back to a checkpoint.
-fn restarts(seed: u64, first_victim: usize, faults: &[Fault]) -> u64 {
-    let marks = finish(plan(seed, faults), &mut Victims(first_victim..10)).marks;
+fn restarts(seed: u64, victims: &'static [usize], faults: &[Fault]) -> u64 {
+    let marks = finish(plan(seed, faults), &mut Victims(victims.iter())).marks;
     assert!(faults.iter().all(|&fault| marks.contains_key(&Mark::Struck(fault))));
     marks.get(&Mark::Loading).copied().unwrap_or(0)
 }
@@ -40,7 +44,12 @@ fn a_run_goes_on_untouched_while_other_machines_die_pause_and_join() {
     use Fault::*;
     let faults = [DestroyedMachine, PausedMachine, HungDisk, KilledAgent, PowerCut, NewMachine];
     for seed in 0..6 {
-        assert_eq!([restarts(seed, 2, &faults), restarts(seed, 0, &faults[..1])], [0, 1], "seed {seed}");
+        let (others, own) = (&[1, 2, 3, 4, 6, 7, 8, 9], &[0, 5]);
+        assert_eq!(
+            [restarts(seed, others, &faults), restarts(seed, own, &faults[..1])],
+            [0, 1],
+            "seed {seed}"
+        );
     }
 }
 

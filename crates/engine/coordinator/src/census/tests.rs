@@ -392,7 +392,12 @@ fn what_a_refused_submission_left_can_be_deleted_once_every_host_is_heard() {
 fn a_record_from_a_backup_is_no_better_than_a_new_one() {
     let mut coordinator = in_office(record_with(&[entry(&manifest(2, 50), Current)]));
     let later = AgentHeartbeat { highest_epoch: epoch(5), ..heartbeat() };
+    let (before, mut outbox) = (coordinator.record.clone(), Recorder::new("a".into()));
     coordinator.hear_agent(Duration::ZERO, &"b".into(), later, holdings(&[]));
+    // It may have been deposed, until the register takes a write that it has made since.
+    coordinator.take_recorded(&before, &mut outbox);
+    assert_eq!(coordinator.record.lineage(), before.lineage());
+    coordinator.take_recorded(&coordinator.record.clone(), &mut outbox);
     let coordinator = coordinator.after(&[both(stopped(5, 70))]);
     assert_eq!((coordinator.own().published_gvt(), &coordinator.own().outcome), (None, &cancelled()));
     let record = coordinator.record;

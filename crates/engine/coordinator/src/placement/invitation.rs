@@ -18,7 +18,7 @@ pub struct Invitation {
     pub machines: BTreeSet<Address>,
     /// Those that are to have the workers. A run that is only to be queued has none.
     pub working: Vec<Address>,
-    /// The group of the first of those, which is to keep the copies if they are too few for that.
+    /// The group of the first of those, which is to keep the copies if they are too few for that, and the partners of any that lie too near each other.
     pub group: Vec<Address>,
     /// How many others could have worked.
     pub passed_over: usize,
@@ -44,14 +44,26 @@ pub fn invite(
     let holders = BTreeSet::from_iter(holders.map(|(machine, ..)| machine));
     let crew = &context.outlook.crew;
     let own = if crew.is_empty() { holders.clone() } else { crew.iter().collect() };
-    let is_chosen =
-        context.queue.choose_among((run, demand, settings), &own, &able, wanted, &Pool::of(roster));
+    let is_chosen = context.queue.choose_among(
+        (run, demand, settings),
+        &own,
+        &able,
+        wanted,
+        &Pool::spaced(roster, needs.copies),
+    );
     let loading = able.iter().position(|it| roster.is_loading(it, run)).filter(|_| wanted == 1);
     let chosen = Vec::from_iter((0..able.len()).filter(|&at| loading.map_or(is_chosen[at], |it| it == at)));
     let first = chosen.first().copied().or((mix(run.0) as usize).checked_rem(able.len()))?;
     let alone = [able[first].clone()];
-    let group = keepers.regroup(&Group::from_iter(alone.clone()), &alone, &roster.groups).to_vec();
     let working = Vec::from_iter(chosen.iter().map(|&at| able[at].clone()));
+    // Only a machine that has a role can be a member.
+    let keepers = Keepers::among(
+        Vec::from_iter(keepers.able.iter().copied().filter(|&it| roles.contains_key(it))),
+        needs.copies,
+        roster,
+    );
+    let mut group = keepers.regroup(&Group::from_iter(alone.clone()), &alone, &roster.groups).to_vec();
+    group.extend(keepers.partners(&Vec::from_iter(&working), &roster.groups));
 
     let mut machines = BTreeSet::from_iter(working.iter().chain(&group).chain(holders).cloned());
     let mut spares = able[first..].iter().chain(&able[..first]);

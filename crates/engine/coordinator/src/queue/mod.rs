@@ -23,6 +23,7 @@ use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, Priority, RunId, S
 use tidewarp_messages::validation::MOST_WORKERS_ON_A_MACHINE;
 
 use super::roster::Roster;
+use super::spacing::Spacing;
 use crate::{Entry, Record, Turn};
 
 /// The allotment of a run that has the cluster to itself, and so takes in any machine that joins.
@@ -63,6 +64,8 @@ struct Means {
     memory_bytes: u64,
     /// See [`Roster::fullness`].
     fullness: u64,
+    /// See [`Spacing::turn`].
+    turn: (usize, usize),
 }
 
 impl Pool {
@@ -76,11 +79,19 @@ impl Pool {
                         cores: it.cores.min(MOST_WORKERS_ON_A_MACHINE),
                         memory_bytes: it.memory_bytes,
                         fullness: roster.fullness(at),
+                        turn: (0, 0),
                     },
                 )
             })
             .collect(),
         )
+    }
+
+    /// For a run with so many copies. It is then given machines that can keep those among themselves, and needs no others.
+    pub fn spaced(roster: &Roster, copies: usize) -> Self {
+        let (mut pool, spacing) = (Self::of(roster), Spacing::of(roster, copies));
+        pool.0.iter_mut().for_each(|(machine, means)| means.turn = spacing.turn(machine));
+        pool
     }
 
     fn machines(&self) -> u32 {
@@ -379,6 +390,7 @@ impl Queue {
                 others().count(),
                 !own.contains(machine),
                 fullness.unwrap_or(0),
+                pool.0.get(machine).filter(|_| wanted > 1).map(|it| it.turn),
             )
         });
         let mut is_chosen = vec![false; machines.len()];

@@ -42,7 +42,12 @@ impl Rig {
                     .map(|it| {
                         (
                             it.to_string().into(),
-                            Means { cores: 2, memory_bytes: 8 << 30, fullness: (it == 0).into() },
+                            Means {
+                                cores: 2,
+                                memory_bytes: 8 << 30,
+                                fullness: (it == 0).into(),
+                                turn: (0, 0),
+                            },
                         )
                     })
                     .collect(),

@@ -118,7 +118,7 @@ impl Layout {
                 moves.push(Move { from: group.clone(), to, source: source.clone() });
             }
         }
-        let spares = self.spares(&able, turn, &mut keepers);
+        let spares = self.spares(&able, turn, &mut keepers, groups);
         for spare in spares.iter().filter(|it| !self.with_spares.contains(*it)) {
             gainers.insert((spare.clone(), self.keepers[turn % self.keepers.len()].clone()));
         }
@@ -136,11 +136,22 @@ impl Layout {
     }
 
     /// Adds as many as the scenario needs. They differ from run to run.
-    fn spares(&self, able: &Keepers, turn: usize, keepers: &mut BTreeSet<Address>) -> Vec<Address> {
+    fn spares(
+        &self,
+        able: &Keepers,
+        turn: usize,
+        keepers: &mut BTreeSet<Address>,
+        groups: &Groups,
+    ) -> Vec<Address> {
         let mut line = able.able.clone();
         line.rotate_left(turn % able.able.len());
         line.sort_by_key(|it| (!able.is_fit(it), !self.with_spares.contains(*it)));
-        let (mut spares, mut fit) = (Vec::new(), keepers.iter().filter(|it| able.is_fit(it)).count());
+        let mut spares = Vec::new();
+        if !able.spacing.are_apart(&*keepers) {
+            spares = [vec![line[0].clone()], able.partners(&line[..1], groups)].concat();
+            spares.retain(|it| keepers.insert(it.clone()));
+        }
+        let mut fit = keepers.iter().filter(|it| able.is_fit(it)).count();
         let mut are_enough = able.are_enough(&*keepers);
         for machine in line {
             let widens = || able.spread(keepers.iter().chain([machine])) > able.spread(&*keepers);

@@ -7,6 +7,7 @@ use tidewarp_checkpoint::{Address, Group, Manifest, ManifestSummary, Outcome, Ru
 use tidewarp_messages::{AgentHeartbeat, HoldingsUpdate, RunHoldings};
 
 use super::{Machine, Roster};
+use crate::spacing::Spacing;
 use crate::{Entry, Record};
 
 /// Disks that differ by less count as equally full, so that a study's runs keep to the machines that have its inputs.
@@ -91,7 +92,12 @@ impl Roster {
         }
         let mut whole =
             Vec::from_iter(found.into_iter().filter(|(group, (members, _))| *members == group.len()));
-        whole.sort_by_key(|&(_, (_, bytes))| std::cmp::Reverse(bytes));
+        let sizes = BTreeSet::from_iter(whole.iter().map(|(group, _)| group.len()));
+        let spacings = BTreeMap::from_iter(sizes.into_iter().map(|it| (it, Spacing::of(self, it))));
+        // A group that is too near is about to be parted, and must not keep out the one that replaces it.
+        whole.sort_by_cached_key(|&(group, (_, bytes))| {
+            (!spacings[&group.len()].are_apart(&**group), std::cmp::Reverse(bytes))
+        });
         let all = whole
             .into_iter()
             .map(|(group, _)| group.clone())

@@ -16,6 +16,7 @@ use tidewarp_model::Time;
 
 use super::detector::Detector;
 use super::groups::Groups;
+use super::spacing::Places;
 
 pub struct Roster {
     pub build: u64,
@@ -27,6 +28,7 @@ pub struct Roster {
     hosts: Vec<Address>,
     /// The machines that are not among the hosts, and that it or its predecessor has heard from.
     guests: BTreeSet<Address>,
+    pub places: Places,
     predecessor: Option<Address>,
     began: Duration,
     machines: BTreeMap<Address, Machine>,
@@ -65,6 +67,7 @@ impl Roster {
             hold: config.hold,
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),
+            places: Places::new(config.hosts.iter().cloned().zip(0..).collect()),
             predecessor,
             began: now,
             machines: BTreeMap::new(),
@@ -90,7 +93,7 @@ impl Roster {
         if old.is_none() {
             let is_in_a_row = now < *self.arrivals.end() + timing::LONG_GRACE;
             self.arrivals = if is_in_a_row { *self.arrivals.start() } else { now }..=now;
-            self.guests.extend((!self.hosts.contains(from)).then(|| from.clone()));
+            self.expect(&[from.clone()].into());
         }
         let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
         let mut disk = same.map(|old| old.disk).unwrap_or_default();
@@ -108,8 +111,12 @@ impl Roster {
         }
     }
 
-    pub fn expect(&mut self, guests: &BTreeSet<Address>) {
-        self.guests.extend(guests.iter().filter(|guest| !self.hosts.contains(guest)).cloned());
+    pub fn expect(&mut self, machines: &BTreeSet<Address>) {
+        let known = self.guests.len();
+        self.guests.extend(machines.iter().filter(|it| !self.places.contains_key(*it)).cloned());
+        if self.guests.len() > known {
+            self.places = Places::new(self.known().cloned().zip(0..).collect());
+        }
     }
 
     /// Those that are up, or that it has yet to give time to speak.
@@ -207,6 +214,11 @@ impl Roster {
 
     pub fn zone_of(&self, machine: &Address) -> Option<&str> {
         self.machines.get(machine)?.heartbeat.zone.as_deref()
+    }
+
+    /// Whether any machine has named one, even if it is down now.
+    pub fn has_zones(&self) -> bool {
+        self.machines.values().any(|it| it.heartbeat.zone.is_some())
     }
 
     pub fn site_of(&self, machine: &Address) -> Site<'_> {
