@@ -39,6 +39,8 @@ Of any machines that free one piece, the one that began last therefore has witne
 
 ## A proof expires
 
+This design has been [replaced](freeing.md).
+
 An agent was paused for 6 s while it freed copies, and a holder was wiped meanwhile. On waking it went on, which left one copy for 5 s. The checker had allowed that: it counted a robbed holder for as long as the errand lasted.
 
 | option | why not |

@@ -25,10 +25,10 @@ pub enum Mark {
     Restated,
     /// A holder has told a machine with a surplus copy that it has its own.
     ProofGiven,
-    ProofRenewed,
     SurplusFreed,
-    /// On a proof whose giver had lost its copy in the second since.
+    /// On a proof whose giver had lost its copy since.
     SurplusFreedAfterLoss,
+    SurplusPutBack,
     Cut,
     Assembly,
     ManifestSent,

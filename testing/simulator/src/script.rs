@@ -77,6 +77,11 @@ pub trait Script {
         machine
     }
 
+    /// Whether a paused agent's clock stands still, as that of a suspended machine does.
+    fn stops_clocks_in_pauses(&self) -> bool {
+        false
+    }
+
     /// Sees each mark as it is reached.
     fn reached(&mut self, _mark: Mark) {}
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewarp_catalog::files::{self, Stored, Written};
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, Contents, CutId, EpochId, FileId, Flaws, Headway, HistoryId,
-    Manifest, Outcome, Parcel, PieceId, PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError,
+    Manifest, Parcel, PieceId, PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError, Tidied,
     Tombstones, Unbounded,
 };
 use tidewarp_coordinator::{ModelInfo, ModelOrder, Plan, PlanRequest};
@@ -17,11 +17,14 @@ use tidewarp_messages::{DiskFault, Inventory, ToAgent, ToCoordinator};
 use tidewarp_model::TileId;
 
 use crate::long_tasks::Watcher;
-use crate::mender::Purpose;
+use crate::mender::{Handful, Purpose};
 use crate::{AgentOutput, Merge, state_piece};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
 const SPARE_BYTES: usize = 1 << 20;
+/// Surplus pieces are held in memory until their removal stands. A handful ends with the piece that passes either limit.
+const PIECES_IN_A_HANDFUL: usize = 32;
+const BYTES_IN_A_HANDFUL: usize = 4 << 20;
 
 pub struct BlockingTask {
     epoch: EpochId,
@@ -96,12 +99,14 @@ pub(crate) enum Task {
         /// Whether to read even those that this process has found intact before.
         is_thorough: bool,
     },
-    /// Tidies, and removes these pieces too, until their proof expires.
-    Free {
-        manifest: Arc<Manifest>,
-        surplus: Vec<PieceId>,
+    /// Reads the first few of these surplus pieces.
+    TakeInHand(Vec<PieceId>),
+    /// In this order, until the time comes or one will not go.
+    Remove {
+        pieces: Vec<PieceId>,
         expires: Duration,
     },
+    PutBack(Vec<(PieceId, Parcel)>),
     Discard(HistoryId),
     TestDisk {
         /// The size of the write that it has refused, if it has a fault.
@@ -151,11 +156,16 @@ pub(crate) enum TaskOutput {
         intact: Vec<PieceId>,
         flawed: Vec<PieceId>,
     },
+    InHand {
+        handful: Handful,
+        /// Those whose reads failed.
+        unread: Vec<PieceId>,
+    },
+    Removed(Vec<PieceId>),
+    PutBack(Vec<PieceId>),
     Tidied {
         run: RunId,
-        removed: Vec<CheckpointId>,
-        /// The surplus pieces whose proof had expired.
-        left: Vec<PieceId>,
+        tidied: Tidied,
     },
     DiskFault {
         fault: DiskFault,
@@ -252,7 +262,8 @@ impl BlockingTask {
             Task::Keep { bytes, .. } => Some(bytes.len()),
             Task::TestDisk { bytes, .. } => Some(2 * bytes.unwrap_or(0)),
             Task::KeepEpoch | Task::KeepManifest(_) | Task::KeepCatalog { .. } => Some(0),
-            Task::Tidy { .. } | Task::Free { .. } | Task::Discard(_) => Some(0),
+            Task::PutBack(pieces) => Some(pieces.iter().map(|(_, bytes)| bytes.len()).sum()),
+            Task::Tidy { .. } | Task::Remove { .. } | Task::Discard(_) => Some(0),
             _ => None,
         }
     }
@@ -365,8 +376,9 @@ fn perform(
         },
         Task::Tidy { manifest, completeness } => TaskOutput::Tidied {
             run: manifest.run(),
-            removed: store.tidy(&manifest, completeness).unwrap_or_default(),
-            left: Vec::new(),
+            tidied: store
+                .tidy(&manifest, completeness)
+                .unwrap_or(Tidied { has_failed: true, ..Tidied::default() }),
         },
         Task::List(run) => TaskOutput::Listed(store.contents_of(run)?),
         Task::Vouch { pieces, is_thorough } => {
@@ -379,23 +391,16 @@ fn perform(
             });
             TaskOutput::Vouched { intact, flawed }
         }
-        Task::Free { manifest, mut surplus, expires } => {
-            // A stopped run may list pieces that are lost, and another disk may have a further checkpoint of a queued one.
-            let completeness = match manifest.outcome {
-                Outcome::Finished => Completeness::Complete,
-                Outcome::Running => Completeness::Behind,
-                Outcome::Stopped { .. } => Completeness::Incomplete,
-            };
-            let removed = store.tidy(&manifest, completeness).unwrap_or_default();
+        Task::TakeInHand(pieces) => take_in_hand(pieces, read),
+        Task::Remove { mut pieces, expires } => {
             // The process may be paused at any point, so the clock is read for each piece.
-            while let Some(piece) = surplus.pop_if(|_| clock() < expires) {
-                store.0.delete(&piece.to_string()).ok();
-            }
-            TaskOutput::Tidied { run: manifest.run(), removed, left: surplus }
+            let goes = |piece: &&PieceId| clock() < expires && store.remove(&piece.to_string()).is_ok();
+            pieces.truncate(pieces.iter().take_while(goes).count());
+            TaskOutput::Removed(pieces)
         }
+        Task::PutBack(pieces) => put_back(store, pieces),
         Task::Discard(history) => {
-            store.discard(history).ok();
-            TaskOutput::Tidied { run: history.run, removed: Vec::new(), left: Vec::new() }
+            TaskOutput::Tidied { run: history.run, tidied: store.discard(history).unwrap_or_default() }
         }
         Task::KeepCatalog { stored, runs, has_room } => {
             TaskOutput::CatalogKept(files::write_somehow(store.0, &stored, &runs, has_room))
@@ -405,6 +410,35 @@ fn perform(
         }
         Task::TestDisk { bytes, samples } => TaskOutput::DiskTested(test_disk(store, bytes, &samples)),
     })
+}
+
+fn take_in_hand(pieces: Vec<PieceId>, read: impl Fn(PieceId) -> Result<Parcel, StoreError>) -> TaskOutput {
+    let (mut handful, mut unread, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for piece in pieces.into_iter().take(PIECES_IN_A_HANDFUL) {
+        match read(piece) {
+            Err(error) if error.leaves_doubt() => unread.push(piece),
+            intact => {
+                bytes += intact.as_ref().map_or(0, Parcel::len);
+                handful.push((piece, intact.ok()));
+            }
+        }
+        if bytes >= BYTES_IN_A_HANDFUL {
+            break;
+        }
+    }
+    TaskOutput::InHand { handful, unread }
+}
+
+/// One that finds no room does not keep the others out.
+fn put_back(store: PieceStore, pieces: Vec<(PieceId, Parcel)>) -> TaskOutput {
+    let is_there = |piece: &PieceId| store.verify(FileId::Piece(*piece)).is_ok();
+    let gone = pieces.iter().filter(|(piece, _)| !is_there(piece));
+    let faults =
+        gone.filter_map(|(piece, bytes)| Some((store.keep_parcel(*piece, bytes).err()?, bytes.len())));
+    match Vec::from_iter(faults).pop() {
+        Some((error, bytes)) => TaskOutput::DiskFault { fault: refused(error), bytes },
+        None => TaskOutput::PutBack(pieces.into_iter().map(|(piece, _)| piece).collect()),
+    }
 }
 
 /// A piece that takes the place of a bad one is read back, since the disk may spoil it again.

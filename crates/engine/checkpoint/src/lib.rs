@@ -18,6 +18,7 @@ mod share;
 mod statistics;
 mod storage;
 mod store;
+mod tidying;
 mod tombstone;
 
 pub use disk::Disk;
@@ -37,4 +38,5 @@ pub use store::{
     has_checksum, is_segment_name, is_stores_name, manifest_name, run_of, segment_name, with_checksum,
 };
 pub use tidewarp_settings::{Pacing, Priority, Settings};
+pub use tidying::Tidied;
 pub use tombstone::{Tombstone, Tombstones};

@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
 
 use crate::storage::{DRAFT, SPACE, drafted};
 use crate::{
-    Address, CheckpointId, EpochId, FileId, Headway, HistoryId, Manifest, Parcel, PieceId, PieceKind, RunId,
-    Share, Storage, Tombstone, Tombstones,
+    Address, CheckpointId, EpochId, FileId, Headway, Manifest, Parcel, PieceId, RunId, Share, Storage,
+    Tombstone, Tombstones,
 };
 
 /// Where releases before the catalog kept their deletions.
@@ -66,6 +66,8 @@ pub struct DiskSummary {
     pub with_pieces: BTreeSet<RunId>,
     /// Those with a piece that no manifest here asks of the machine, but for a witness's scenario.
     pub with_surplus: BTreeSet<RunId>,
+    /// All the pieces that none asks for.
+    pub unasked: Vec<PieceId>,
 }
 
 /// How much of a checkpoint is known to be synced on as many machines as it should be.
@@ -133,7 +135,11 @@ impl PieceStore<'_> {
             .map(|it| it.history.run)
             .filter(|&it| !deleted.contains(it))
             .collect();
+        let asked = BTreeSet::from_iter(shares.iter().flat_map(|it| &it.files));
+        let is_unasked =
+            |it: &PieceId| !asked.contains(&FileId::Piece(*it)) && !deleted.contains(it.history.run);
         Ok(DiskSummary {
+            unasked: pieces.iter().copied().filter(is_unasked).collect(),
             epoch,
             shares,
             with_surplus,
@@ -256,66 +262,6 @@ impl PieceStore<'_> {
         if (manifest.run(), manifest.id) == (run, id) { Ok(manifest) } else { Err(StoreError::Damaged(name)) }
     }
 
-    /// Deletes what a checkpoint that has just been saved replaces, and names the manifests among it.
-    ///
-    /// A checkpoint replaces only those of its own history that are no further on, and only if it is complete. One that
-    /// is further on stays with all that it lists, however old its epoch. Parts are never deleted: every history of the
-    /// run has the same.
-    pub fn tidy(self, saved: &Manifest, completeness: Completeness) -> io::Result<Vec<CheckpointId>> {
-        // A run with a manifest of an unknown version is not among the contents, since that may list any of its pieces.
-        let Contents { manifests, mut pieces, .. } = self.contents_of(saved.run())?;
-        let pieces_of =
-            |manifest: &Manifest| manifest.pieces().map(|piece| piece.id).collect::<BTreeSet<_>>();
-        let listed = pieces_of(saved);
-        saved.owed.pieces.iter().for_each(|piece| _ = pieces.remove(&piece.id));
-        let is_replaced = |old: &Manifest| match completeness {
-            Completeness::Incomplete => old.gvt == saved.gvt && pieces_of(old) == listed,
-            _ => old.history() == saved.history() && old.gvt <= saved.gvt,
-        };
-        let mut removed = Vec::new();
-        for (run, id) in manifests.into_iter().filter(|&(_, id)| id != saved.id) {
-            let is_needless = match self.manifest(run, id) {
-                Ok(other) if other.gvt > saved.gvt => {
-                    other.kept_pieces().for_each(|piece| _ = pieces.remove(&piece.id));
-                    false
-                }
-                Ok(other) => is_replaced(&other),
-                // Within an epoch each checkpoint is further on than the last.
-                Err(_) if id.epoch == saved.id.epoch => true,
-                Err(StoreError::Damaged(_)) => true,
-                Err(_) => {
-                    pieces.retain(|piece| piece.kind.cut().is_some_and(|cut| cut.epoch > id.epoch.number));
-                    false
-                }
-            };
-            // A file that stays costs only space, and the next tidying tries again.
-            let is_removed = is_needless && id < saved.id && self.0.delete(&manifest_name(run, id)).is_ok();
-            removed.extend(is_removed.then_some(id));
-        }
-        let own_epoch = saved.id.epoch.number;
-        let is_passed = |piece: &&PieceId| match (piece.kind, completeness) {
-            (_, Completeness::Incomplete) => false,
-            // A tail keeps the name of the cut that last added to it, however many cuts list it afterwards.
-            (PieceKind::Tail(cut), Completeness::Behind) if cut.epoch != own_epoch => false,
-            // A later epoch may be saving an earlier time, if it had to go further back.
-            (kind, _) => kind.cut().is_some_and(|cut| cut.time <= saved.gvt && cut.epoch <= own_epoch),
-        };
-        for piece in pieces.difference(&listed).filter(|it| it.history == saved.history()).filter(is_passed) {
-            self.0.delete(&piece.to_string()).ok();
-        }
-        Ok(removed)
-    }
-
-    /// Removes what a submission left that was refused before it had a manifest. If some manifest is here, all stays.
-    pub fn discard(self, history: HistoryId) -> io::Result<()> {
-        let Contents { manifests, pieces, .. } = self.contents_of(history.run)?;
-        let is_its_scenario = |piece: &PieceId| (piece.history, piece.kind) == (history, PieceKind::Scenario);
-        if manifests.is_empty() && pieces.iter().all(is_its_scenario) {
-            pieces.iter().try_for_each(|piece| self.0.delete(&piece.to_string()))?;
-        }
-        Ok(())
-    }
-
     pub fn keep_tombstones_in(self, name: &str, tombstones: &Tombstones) -> io::Result<()> {
         self.keep_checked(name, TOMBSTONES.pack(&Vec::from_iter(tombstones.iter())))
     }
@@ -334,9 +280,7 @@ impl PieceStore<'_> {
         names.retain(|name| run_of(name).is_some_and(|run| tombstones.contains(run)) && !is_spared(name));
         let unreadable = self.contents_among(names.clone()).unreadable;
         names.retain(|name| run_of(name).is_some_and(|run| !unreadable.contains_key(&run)));
-        let stays =
-            |name: &&String| self.0.delete(name).is_err_and(|it| it.kind() != io::ErrorKind::NotFound);
-        let left = names.iter().filter(|name| is_stores_name(name)).filter(stays);
+        let left = names.iter().filter(|name| is_stores_name(name) && self.remove(name).is_err());
         let left = BTreeSet::from_iter(left.filter_map(|name| run_of(name)));
         Ok(tombstones.iter().filter(|it| left.contains(&it.run)).collect())
     }

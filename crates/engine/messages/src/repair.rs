@@ -56,8 +56,6 @@ pub enum Want {
     Piece(PieceId),
     /// That these are read from the device, and found intact.
     Proof(Vec<PieceId>),
-    /// That they are still there, once a proof has expired. They need not be read again.
-    Renewal(Vec<PieceId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

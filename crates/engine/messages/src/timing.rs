@@ -157,8 +157,8 @@ pub const LONGEST_WAIT_FOR_AN_EPOCH: Duration = ms(60_000);
 pub const REPAIR_GAP: Duration = ms(1000);
 /// A machine that has asked another for a file gives up after this, unless it is told to wait.
 pub const ERRAND_SILENCE: Duration = ms(4000);
-/// A surplus copy may be removed for so long after its holders were asked whether they have theirs.
-pub const PROOF_LIFE: Duration = ms(1000);
+/// A machine that has stood still for so long asks again before it removes a surplus copy. No promise rests on this.
+pub const LONGEST_PAUSE_IN_FREEING: Duration = ms(1000);
 /// Readers that have just been given a manifest have so long to fetch from the holders that it names.
 pub const REST_BEFORE_TIDYING: Duration = ms(4000);
 /// From the start of one scrub of a disk to the next, and the same for a pass, unless it takes longer.

@@ -1,6 +1,6 @@
 //! The rule on copies, judged from the disks themselves, and the faults that are aimed at it.
 //!
-//! Each piece that a run's manifest names has as many intact copies as the run asks for, in as many zones as there are,
+//! Each piece that a run's manifest names has as many intact copies as the run asks for, in as many zones as there are or else far apart in the list,
 //! on the machines that the manifest names. No seed ends until that holds for every run, and it may not be broken for long.
 
 use std::collections::BTreeSet;
@@ -98,6 +98,7 @@ impl World<'_> {
             return;
         }
         self.copies.next_look = self.now + LOOK_INTERVAL;
+        self.review_debts();
         let now = self.now;
         self.copies.simple_since = self.is_repair_simple().then(|| self.copies.simple_since.unwrap_or(now));
         let breaches = Vec::from_iter(self.breaches(self.sound_machines().count()));
@@ -133,6 +134,12 @@ impl World<'_> {
             for piece in new.pieces() {
                 let zones = self.zones_of(piece.holders.iter().map(|holder| machine_at(holder)));
                 assert!(zones >= self.zones_wanted(new), "{} was saved in too few zones", piece.id);
+                let holders = Vec::from_iter(piece.holders.iter().map(|holder| machine_at(holder)));
+                assert!(
+                    self.lie_apart(&holders, new) || !self.copies.faults.is_empty(),
+                    "{} was saved on machines that are too near in the list: {holders:?}",
+                    piece.id
+                );
             }
         }
     }
@@ -174,9 +181,26 @@ impl World<'_> {
             if holders.len() < manifest.settings.copies as usize {
                 return Some(format!("{name} was left with too few copies, on {holders:?}"));
             }
+            if !is_waiting && !self.lie_apart(&holders, manifest) {
+                return Some(format!(
+                    "{name} was left on machines that are too near in the list: {holders:?}"
+                ));
+            }
             (self.zones_of(holders.iter().copied()) < self.zones_wanted(manifest))
                 .then(|| format!("{name} was left in too few zones, on {holders:?}"))
         })
+    }
+
+    /// Without zones, no stretch of the list that is as long as the hosts divided by the copies has two of them.
+    fn lie_apart(&self, holders: &[MachineId], manifest: &Manifest) -> bool {
+        let (hosts, copies) = (self.plan.cluster.machines, manifest.settings.copies as usize);
+        let gap = self.survivors().into_iter().filter(|&it| it < hosts).count() / copies;
+        let mut apart = Vec::from_iter(holders.iter().copied());
+        apart.sort_unstable();
+        // Those that have joined are in no list.
+        apart.dedup_by(|next, last| *next < hosts && *next < *last + gap);
+        let shares_computers = (1..hosts).any(|it| self.script.chassis_of(it) != it);
+        apart.len() >= copies || self.plan.zones > 0 || shares_computers
     }
 
     fn zones_wanted(&self, manifest: &Manifest) -> usize {

@@ -163,6 +163,13 @@ impl World<'_> {
                 worker.into_iter().for_each(|pid| extend(&mut self.workers[pid].paused_until, until))
             }
             Fault::PausedAgent | Fault::PausedMachine => {
+                match &mut machine.agent {
+                    Some(agent) if self.script.stops_clocks_in_pauses() => {
+                        agent.born += until.saturating_sub(agent.paused_until.max(self.now))
+                    }
+                    Some(_) => self.surplus.note_pause(victim, self.now, until),
+                    None => {}
+                }
                 machine.agent.iter_mut().for_each(|agent| extend(&mut agent.paused_until, until));
                 for &pid in machine.workers.values().filter(|_| fault == Fault::PausedMachine) {
                     extend(&mut self.workers[pid].paused_until, until);

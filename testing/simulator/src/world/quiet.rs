@@ -18,6 +18,7 @@ const ONE_IN: u64 = 4;
 impl World<'_> {
     /// A fault may be logged again once something has happened: another fault, a command or a checkpoint.
     pub(super) fn check_log_line(&mut self, machine: MachineId, line: &str) {
+        assert!(!line.contains("gone back in time"), "m{machine} doubts a record that was never put back");
         let fault = line.split_once(" ended: ").map_or(line, |(_epoch, why)| why);
         let is_fault = fault != line || line.contains("refused a write") || line.contains("a saved file is");
         if line.starts_with("coordinating") {
@@ -45,7 +46,10 @@ impl World<'_> {
         if (has_other_runs && self.plan.awaits_other_runs) || !self.are_deletions_complete() {
             return;
         }
-        if self.other_users.are_waiting() || self.breach_of_copies(usize::MAX).is_some() {
+        if self.other_users.are_waiting()
+            || self.surplus.has_debts()
+            || self.breach_of_copies(usize::MAX).is_some()
+        {
             return;
         }
         if !self.plan.seed.is_multiple_of(ONE_IN) || has_other_runs {

@@ -1,7 +1,7 @@
 //! A copy may be freed only if enough intact ones are elsewhere. That is judged by the disks themselves, and not by what any agent says of them.
 //!
-//! No proof can foresee a fault that strikes just after it was asked for. So this ledger notes who truly had a piece when a machine asked,
-//! and for a second goes on counting those that a fault has robbed since. It never counts one that has freed its own.
+//! No proof can foresee a fault that strikes after it was given. So a piece may be removed if enough machines truly had it when they were asked.
+//! But unless enough truly have it after the removal too, it must be put back. A machine that has freed its own never counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,38 +10,51 @@ use tidewarp_checkpoint::{PieceId, PieceKind};
 use tidewarp_messages::repair::{Gift, Repair, Want};
 
 use super::World;
-use super::machine::MachineId;
+use super::machine::{Life, MachineId};
 use crate::Mark;
 
 /// These two are what the guarantees say, and are not taken from the code that they check.
-const LONGEST_IGNORANCE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const SPARE_SCENARIOS: usize = 3;
+/// Time to give up on a silent holder, and to write.
+const LONGEST_DEBT: Duration = Duration::from_secs(15);
 
-/// For each machine, and each piece that it has asked about.
 #[derive(Default)]
-pub struct Surplus(BTreeMap<(MachineId, PieceId), Sightings>);
+pub struct Surplus {
+    /// For each machine, and each piece that it has asked about.
+    sightings: BTreeMap<(MachineId, PieceId), Sightings>,
+    /// When each machine last woke from a long pause that its clock could show.
+    woke_at: BTreeMap<MachineId, Duration>,
+}
 
 #[derive(Default)]
 struct Sightings {
     errand: u64,
-    /// When each machine was last seen to have the piece during that errand.
-    holders: BTreeMap<MachineId, Duration>,
-    /// A renewal reads nothing, so it cannot show that these copies have decayed since they were read.
-    were_read: BTreeSet<MachineId>,
+    asked_at: Duration,
+    /// Those that have had the piece since then, or since its removal.
+    holders: BTreeSet<MachineId>,
+    /// The process that has removed it while too few others had it, and when.
+    debt: Option<(Life, Duration)>,
+}
+
+impl Surplus {
+    pub fn note_pause(&mut self, machine: MachineId, now: Duration, until: Duration) {
+        self.woke_at.extend((until > now + LONGEST_PAUSE).then_some((machine, until)));
+    }
+
+    pub fn has_debts(&self) -> bool {
+        self.sightings.values().any(|it| it.debt.is_some())
+    }
 }
 
 impl World<'_> {
     pub(super) fn observe_proof(&mut self, from: MachineId, to: MachineId, repair: &Repair) {
-        self.mark_times(
-            Mark::ProofRenewed,
-            matches!(repair, Repair::Ask { want: Want::Renewal(_), .. }).into(),
-        );
         let (asker, errand) = match repair {
-            Repair::Ask { number, want: Want::Proof(pieces) | Want::Renewal(pieces), .. } => {
+            Repair::Ask { number, want: Want::Proof(pieces), .. } => {
                 for &piece in pieces {
-                    let known = self.surplus.0.entry((from, piece)).or_default();
-                    if known.errand != *number {
-                        *known = Sightings { errand: *number, ..Sightings::default() };
+                    let known = self.surplus.sightings.entry((from, piece)).or_default();
+                    if known.debt.is_none() {
+                        *known = Sightings { errand: *number, asked_at: self.now, ..Sightings::default() };
                     }
                 }
                 (from, *number)
@@ -52,44 +65,76 @@ impl World<'_> {
             }
             _ => return,
         };
-        for ((_, piece), known) in
-            self.surplus.0.iter_mut().filter(|(key, it)| (key.0, it.errand) == (asker, errand))
-        {
+        let asked =
+            self.surplus.sightings.iter_mut().filter(|(key, it)| (key.0, it.errand) == (asker, errand));
+        for ((_, piece), known) in asked {
             let name = piece.to_string();
-            for (id, machine) in self.machines.iter().enumerate() {
-                known.were_read.extend(machine.disk.holds(&name).then_some(id));
-                if known.were_read.contains(&id)
-                    && (machine.disk.holds(&name) || machine.disk.has_unnoticed_rot(&name))
-                {
-                    known.holders.insert(id, self.now);
-                }
-            }
+            known.holders.extend((0..self.machines.len()).filter(|&it| self.machines[it].disk.holds(&name)));
         }
+        self.review_debts();
+    }
+
+    pub(super) fn is_surplus(&self, machine: MachineId, piece: PieceId) -> bool {
+        let is_fresh = |it: &&Sightings| Some(&it.asked_at) >= self.surplus.woke_at.get(&machine);
+        let seen = self.surplus.sightings.get(&(machine, piece)).filter(is_fresh);
+        let mut holders = self.holders_of(piece);
+        holders.extend(seen.iter().flat_map(|it| &it.holders));
+        self.can_do_without(machine, piece, &holders)
+    }
+
+    fn holders_of(&self, piece: PieceId) -> BTreeSet<MachineId> {
+        (0..self.machines.len()).filter(|&it| self.machines[it].disk.holds(&piece.to_string())).collect()
     }
 
     /// Whether the other copies are as many as the rule on copies asks, and lie in as many zones as it can have.
-    pub(super) fn is_surplus(&self, machine: MachineId, piece: PieceId) -> bool {
-        let seen_at = |other| self.surplus.0.get(&(machine, piece))?.holders.get(&other).copied();
-        let has_it = |&other: &MachineId| {
-            self.machines[other].disk.holds(&piece.to_string())
-                || seen_at(other).is_some_and(|then| self.now <= then + LONGEST_IGNORANCE)
-        };
-        let others = Vec::from_iter((0..self.machines.len()).filter(|&it| it != machine).filter(has_it));
+    fn can_do_without(&self, machine: MachineId, piece: PieceId, holders: &BTreeSet<MachineId>) -> bool {
+        let others = || holders.iter().copied().filter(|&it| it != machine);
         let copies = *self.copies_of(piece.history.run).start();
         let spares = if piece.kind == PieceKind::Scenario { SPARE_SCENARIOS } else { 0 };
-        let zones_wanted = self.zones_of(others.iter().copied().chain([machine])).min(copies);
-        others.len() >= copies + spares && self.zones_of(others.into_iter()) >= zones_wanted
+        let zones_wanted = self.zones_of(others().chain([machine])).min(copies);
+        others().count() >= copies + spares && self.zones_of(others()) >= zones_wanted
     }
 
-    pub(super) fn note_freed(&mut self, machine: MachineId, removed: &[String]) {
+    /// `freed` are those among the removed that nothing replaces.
+    pub(super) fn note_freed(&mut self, machine: MachineId, removed: &[String], freed: &[PieceId]) {
         for piece in removed.iter().filter_map(|name| PieceId::parse(name)) {
-            let proved = self.surplus.0.remove(&(machine, piece)).is_some();
-            let left = self.machines.iter().filter(|it| it.disk.holds(&piece.to_string())).count();
-            let is_short = proved && left < *self.copies_of(piece.history.run).start();
-            self.mark_times(Mark::SurplusFreedAfterLoss, is_short.into());
-            for (_, known) in self.surplus.0.iter_mut().filter(|(key, _)| key.1 == piece) {
-                known.holders.remove(&machine);
+            let (known, holders) = (self.surplus.sightings.remove(&(machine, piece)), self.holders_of(piece));
+            if freed.contains(&piece) && !self.can_do_without(machine, piece, &holders) {
+                self.mark(Mark::SurplusFreedAfterLoss);
+                let debt = self.machines[machine].life().map(|life| (life, self.now));
+                let known = Sightings { holders, debt, ..known.unwrap_or_default() };
+                self.surplus.sightings.insert((machine, piece), known);
             }
+            let others = self.surplus.sightings.iter_mut().filter(|(key, _)| key.1 == piece);
+            others.for_each(|(_, known)| _ = known.holders.remove(&machine));
+        }
+        self.review_debts();
+    }
+
+    /// Only the end of the process, a full disk or the run's deletion excuses a piece that is not put back.
+    pub(super) fn review_debts(&mut self) {
+        let mut paid = Vec::new();
+        for (&(id, piece), known) in &self.surplus.sightings {
+            let (Some((life, since)), machine) = (known.debt, &self.machines[id]) else { continue };
+            let is_back = machine.disk.holds(&piece.to_string());
+            if is_back
+                || self.can_do_without(id, piece, &known.holders)
+                || machine.life() != Some(life)
+                || machine.full_until > since
+                || self.deletions.asked.contains(&piece.history.run)
+            {
+                paid.push((id, piece, is_back));
+                continue;
+            }
+            let calm_at = self.machines.iter().map(|it| it.disturbed_until).fold(since, Duration::max);
+            assert!(
+                self.now < calm_at + LONGEST_DEBT,
+                "m{id} did not put back {piece}, which has had too few copies elsewhere since its removal"
+            );
+        }
+        for (id, piece, is_back) in paid {
+            self.surplus.sightings.remove(&(id, piece));
+            self.mark_times(Mark::SurplusPutBack, is_back.into());
         }
     }
 }

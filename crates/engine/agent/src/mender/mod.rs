@@ -1,12 +1,6 @@
 //! Carries out the coordinator's orders for runs that are not at work: gets pieces, restates manifests, and frees surplus copies.
-//!
-//! **A piece is freed only if enough other machines have read it since the errand began, and this machine has vouched for it to
-//! nobody meanwhile.** So of all the machines that free a piece, the one that began last has witnesses that keep theirs.
-//! That holds whatever the orders say, and however late they come.
-//!
-//! **A proof expires** [`timing::PROOF_LIFE`] after it was asked for, by this machine's clock, since a holder may lose its disk while
-//! this one is paused. The holders are then asked again for what is left.
 
+mod freeing;
 mod serving;
 #[cfg(test)]
 mod tests;
@@ -15,20 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use freeing::Handful;
+use freeing::{Freeing, Removal};
 use serving::Serving;
-use tidewarp_checkpoint::{Address, Contents, EpochId, FileId, Manifest, PieceId, RunId};
-use tidewarp_coordinator::SPARE_COPIES;
-use tidewarp_messages::copysets::{Site, Spread};
+use tidewarp_checkpoint::{Address, EpochId, FileId, Manifest, PieceId, RunId};
 use tidewarp_messages::repair::{Gift, Order, Repair, Step, Want};
 use tidewarp_messages::{Message, Post, ToCoordinator, timing, validation};
 
+use crate::Agent;
 use crate::task::{Task, TaskOutput};
-use crate::{Agent, AgentOutput};
 
 /// So many of an errand's pieces are on their way, or being written.
 const MOST_PIECES_AT_ONCE: usize = 4;
-/// An errand fails once so many proofs in a row have expired unused. The first often does, since it reads every piece.
-const MOST_EXPIRIES: u32 = 3;
 
 #[derive(Default)]
 pub struct Mender {
@@ -39,6 +31,7 @@ pub struct Mender {
     epoch_kept: EpochId,
     /// The runs that another cluster's folder on this disk has too. To free their links would gain no room, and undo their adoption.
     pub linked: BTreeSet<RunId>,
+    removals: BTreeMap<RunId, Removal>,
     serving: Serving,
 }
 
@@ -47,7 +40,7 @@ pub struct Mender {
 pub enum Purpose {
     Errand(u64),
     Request { asker: Address, run: RunId, number: u64, piece: Option<PieceId> },
-    Removal(RunId, u64),
+    Removal(RunId),
 }
 
 struct Errand {
@@ -73,19 +66,7 @@ enum Stage {
     },
     Writing(Arc<Manifest>),
     Listing(Arc<Manifest>),
-    Proving(Freeing),
-    Removing(Freeing),
-}
-
-#[derive(Clone)]
-struct Freeing {
-    manifest: Arc<Manifest>,
-    /// Each piece that is to go, with the machines that must prove that they have it.
-    surplus: BTreeMap<PieceId, BTreeSet<Address>>,
-    /// The zone and the chassis of each that has.
-    sites: BTreeMap<Address, (Option<Arc<str>>, u128)>,
-    expires: Duration,
-    expiries: u32,
+    Freeing(Freeing),
 }
 
 /// What an errand does next, unless it has failed.
@@ -102,24 +83,18 @@ impl Mender {
         self.errands.retain(|_, it| it.order.run != run);
     }
 
+    pub fn note_time(&mut self, now: Duration) {
+        for errand in self.errands.values_mut() {
+            if let Stage::Freeing(freeing) = &mut errand.stage {
+                freeing.note_time(now);
+            }
+        }
+    }
+
     /// `None` stands for any machine.
     pub fn hear(&mut self, now: Duration, from: Option<&Address>) {
         let is_awaited = |it: &&mut Errand| from.is_none_or(|from| it.awaited.contains(from));
         self.errands.values_mut().filter(is_awaited).for_each(|errand| errand.heard_at = now);
-    }
-}
-
-impl Freeing {
-    /// Spares the pieces that would lie less far apart without this machine, and says whether there are any. The manifest
-    /// passes over a machine that is sick, but its copy may be the only one in its zone.
-    fn keep_what_widens(&mut self, here: Site) -> bool {
-        let (copies, before) = (self.manifest.settings.copies as usize, self.surplus.len());
-        self.surplus.retain(|_, others| {
-            let sites = others.iter().map(|it| &self.sites[it]);
-            let sites = sites.map(|(zone, chassis)| Site { zone: zone.as_deref(), chassis: *chassis });
-            Spread::of(copies, sites.clone()) >= Spread::of(copies, sites.chain([here]))
-        });
-        self.surplus.len() < before
     }
 }
 
@@ -167,37 +142,29 @@ impl Agent {
                 self.advance_errand(number, |agent, errand| agent.take_output(now, errand, output))
             }
             Purpose::Request { asker, run, number, piece } => self.answer(&asker, run, number, piece, output),
-            Purpose::Removal(run, number) => {
-                self.mender.serving.note_removed(run);
-                let left = if let TaskOutput::Tidied { left, .. } = output { left } else { Vec::new() };
-                if !left.is_empty() && !self.catalog.is_deleted(run) {
-                    self.holdings.set_surplus(run, true);
-                }
-                self.advance_errand(number, |agent, errand| agent.renew_proofs(now, errand, left));
-            }
+            Purpose::Removal(run) => self.take_removal(now, run, output),
         }
     }
 
     /// One that must wait is dropped, since it will be repeated.
     fn take_order(&mut self, now: Duration, from: &Address, order: Order) {
         let (run, is_free) = (order.run, matches!(order.step, Step::Free { .. }));
-        let is_busy = self
-            .mender
-            .errands
-            .values()
-            .any(|it| it.order.run == run && (is_free || it.order.number == order.number))
+        if self.coordinator() != Some(from) || self.catalog.is_deleted(run) {
+            return;
+        }
+        // This one may vouch for any piece.
+        let frees = |it: &Errand| it.order.run == run && matches!(it.order.step, Step::Free { .. });
+        self.mender.errands.retain(|_, it| is_free || !frees(it));
+        let mut errands = self.mender.errands.values();
+        if errands.any(|it| it.order.run == run && (is_free || it.order.number == order.number))
             || self.members.get(&run).is_some_and(|it| !it.has_left())
-            || self.tidying.contains(&run);
-        if is_busy || self.coordinator() != Some(from) || self.catalog.is_deleted(run) {
+            || self.tidying.contains(&run)
+        {
             return;
         }
         if let Step::Write(restatement) = &order.step {
             self.epoch = self.epoch.max(restatement.id.epoch);
         }
-        // This one may vouch for any piece.
-        self.mender
-            .errands
-            .retain(|_, it| it.order.run != run || !matches!(it.order.step, Step::Free { .. }));
         self.mender.begun += 1;
         let errand = Errand {
             coordinator: from.clone(),
@@ -236,9 +203,9 @@ impl Agent {
                 self.start(errand, Task::Keep { piece, bytes });
                 Some(Progress::GoesOn)
             }
-            (Gift::Proof { zone, chassis }, Stage::Proving(freeing)) => {
-                freeing.sites.insert(from.clone(), (zone, chassis));
-                self.remove_if_proved(errand)
+            (Gift::Proof { zone, chassis }, Stage::Freeing(freeing)) => {
+                freeing.note_site(from, zone, chassis);
+                self.act_on_proofs(errand)
             }
             _ => None,
         }
@@ -269,8 +236,9 @@ impl Agent {
             (TaskOutput::ManifestKept(_), _) => return Some(Progress::Done),
             (TaskOutput::Listed(contents), Stage::Listing(manifest)) => {
                 let manifest = manifest.clone();
-                return self.begin_freeing(now, errand, manifest, &contents);
+                return self.begin_freeing(errand, manifest, &contents);
             }
+            (output, Stage::Freeing(_)) => return self.go_on_freeing(now, errand, output),
             _ => return None,
         }
         Some(Progress::GoesOn)
@@ -320,96 +288,6 @@ impl Agent {
         }
         next.into_iter()
             .for_each(|(piece, source)| errand.ask(now, &source, Want::Piece(piece), &mut self.outbox));
-        Some(Progress::GoesOn)
-    }
-
-    fn begin_freeing(
-        &mut self,
-        now: Duration,
-        errand: &mut Errand,
-        manifest: Arc<Manifest>,
-        disk: &Contents,
-    ) -> Next {
-        let (here, Step::Free { keepers }) = (&self.config.address, &errand.order.step) else { return None };
-        // A later manifest may name this machine for anything.
-        (disk.unreadable.is_empty() && disk.manifests.iter().all(|&(_, id)| id <= manifest.id))
-            .then_some(())?;
-        let is_witness = disk.manifests.contains(&(manifest.run(), manifest.id));
-        let mut surplus = BTreeMap::new();
-        for piece in
-            manifest.kept_pieces().filter(|it| disk.pieces.contains(&it.id) && !it.holders.contains(here))
-        {
-            let is_scenario = piece.id == manifest.scenario.id;
-            let others =
-                BTreeSet::from_iter(if is_scenario { keepers } else { &piece.holders }.iter().cloned());
-            let stays = (is_scenario && is_witness)
-                || others.contains(here)
-                || self.mender.linked.contains(&manifest.run());
-            let spares = if is_scenario { SPARE_COPIES } else { 0 };
-            if !stays && others.len() >= manifest.settings.copies as usize + spares {
-                surplus.insert(piece.id, others);
-            }
-        }
-        self.ask_for_proofs(
-            now,
-            errand,
-            Freeing { manifest, surplus, sites: BTreeMap::new(), expires: now, expiries: 0 },
-            Want::Proof,
-        )
-    }
-
-    fn renew_proofs(&mut self, now: Duration, errand: &mut Errand, left: Vec<PieceId>) -> Next {
-        let Stage::Removing(old) = &errand.stage else { return None };
-        if left.is_empty() {
-            return Some(Progress::Done);
-        }
-        let expiries = if left.len() < old.surplus.len() { 0 } else { old.expiries + 1 };
-        (expiries < MOST_EXPIRIES).then_some(())?;
-        let surplus = left.into_iter().map(|piece| (piece, old.surplus[&piece].clone())).collect();
-        let freeing =
-            Freeing { manifest: old.manifest.clone(), surplus, sites: BTreeMap::new(), expiries, ..*old };
-        self.ask_for_proofs(now, errand, freeing, Want::Renewal)
-    }
-
-    fn ask_for_proofs(
-        &mut self,
-        now: Duration,
-        errand: &mut Errand,
-        freeing: Freeing,
-        want: fn(Vec<PieceId>) -> Want,
-    ) -> Next {
-        let mut questions = BTreeMap::<_, Vec<PieceId>>::new();
-        for (&piece, others) in &freeing.surplus {
-            others.iter().for_each(|other| questions.entry(other).or_default().push(piece));
-        }
-        questions
-            .into_iter()
-            .for_each(|(other, pieces)| errand.ask(now, other, want(pieces), &mut self.outbox));
-        errand.stage = Stage::Proving(Freeing { expires: now + timing::PROOF_LIFE, ..freeing });
-        self.remove_if_proved(errand)
-    }
-
-    fn remove_if_proved(&mut self, errand: &mut Errand) -> Next {
-        if !errand.awaited.is_empty() {
-            return Some(Progress::GoesOn);
-        }
-        let Stage::Proving(freeing) = &mut errand.stage else { return None };
-        let is_wanted_here = freeing
-            .keep_what_widens(Site { zone: self.config.zone.as_deref(), chassis: self.config.chassis });
-        let (manifest, expires) = (freeing.manifest.clone(), freeing.expires);
-        let surplus = Vec::from_iter(freeing.surplus.keys().copied());
-        errand.stage = Stage::Removing(freeing.clone());
-        surplus.iter().all(|piece| !errand.vouched_for.contains(piece)).then_some(())?;
-        let run = manifest.run();
-        self.tidying.push(run);
-        self.mender.serving.note_removal(run, &surplus);
-        self.holdings.note_freed(run, &surplus);
-        self.holdings.set_surplus(run, is_wanted_here);
-        self.outbox.push(AgentOutput::Published(manifest.clone()));
-        self.outbox.push(
-            Task::Free { manifest, surplus, expires }
-                .for_repair(self.epoch, Purpose::Removal(run, errand.number)),
-        );
         Some(Progress::GoesOn)
     }
 

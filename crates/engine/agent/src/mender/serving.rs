@@ -1,6 +1,6 @@
 //! Answers the machines that ask this one for its files, or for proof that it has them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, FileId, Parcel, PieceId, RunId};
@@ -20,24 +20,11 @@ pub struct Serving {
     /// How many answers each machine is owed, and when they are next told to wait.
     owed: BTreeMap<Address, usize>,
     next_news: Duration,
-    /// The pieces that are being freed.
-    going: BTreeMap<RunId, BTreeSet<PieceId>>,
-}
-
-impl Serving {
-    pub fn note_removal(&mut self, run: RunId, pieces: &[PieceId]) {
-        self.going.entry(run).or_default().extend(pieces);
-    }
-
-    pub fn note_removed(&mut self, run: RunId) {
-        self.going.remove(&run);
-    }
 }
 
 impl Agent {
     pub(super) fn serve(&mut self, asker: &Address, run: RunId, number: u64, want: Want) {
         let (is_draining, serving) = (self.is_draining(), &mut self.mender.serving);
-        let is_thorough = matches!(want, Want::Proof(_));
         let task = match want {
             Want::Manifest(id) => Task::ReadManifest { run, id },
             Want::Piece(piece) => {
@@ -45,8 +32,8 @@ impl Agent {
                 *serving.owed.entry(asker.clone()).or_default() += 1;
                 return serving.copier.order(piece, asker.clone());
             }
-            Want::Proof(pieces) | Want::Renewal(pieces) => {
-                let is_going = |piece| serving.going.get(&run).is_some_and(|it| it.contains(piece));
+            Want::Proof(pieces) => {
+                let is_going = |piece| self.mender.removals.get(&run).is_some_and(|it| it.has(piece));
                 if is_draining || pieces.iter().any(is_going) {
                     return self
                         .outbox
@@ -54,7 +41,7 @@ impl Agent {
                 }
                 let errands = self.mender.errands.values_mut().filter(|it| it.order.run == run);
                 errands.for_each(|errand| errand.vouched_for.extend(&pieces));
-                Task::Vouch { pieces, is_thorough }
+                Task::Vouch { pieces, is_thorough: true }
             }
         };
         *serving.owed.entry(asker.clone()).or_default() += 1;

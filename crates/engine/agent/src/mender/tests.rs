@@ -6,7 +6,7 @@ use tidewarp_kernel::Catalog;
 use tidewarp_messages::LeaderHeartbeat;
 
 use super::*;
-use crate::{AgentInput, Saved};
+use crate::{AgentInput, AgentOutput, Saved};
 
 struct Machine {
     now: Duration,
@@ -17,6 +17,8 @@ struct Machine {
     part: PieceId,
     /// That of its request for proof.
     number: u64,
+    /// What it has told the coordinator.
+    has_succeeded: Option<bool>,
 }
 
 impl Machine {
@@ -25,13 +27,25 @@ impl Machine {
     }
 
     fn told_to_free_after(input: Option<AgentInput>) -> Self {
-        let (disk, mut manifest) = (Files::default(), manifest(1, FINAL));
-        manifest.pieces_mut().for_each(|it| it.holders = vec!["b".into(), "c".into()]);
-        manifest.pieces().for_each(|piece| PieceStore(&disk).keep_piece(piece.id, b"").unwrap());
-        PieceStore(&disk).keep_manifest(&manifest).unwrap();
+        Self::with(&given_away(1), &given_away(1), input)
+    }
+
+    /// Its disk has the first manifest, and the order names the second.
+    fn with(own: &Manifest, manifest: &Manifest, input: Option<AgentInput>) -> Self {
+        let disk = Files::default();
+        own.pieces().for_each(|piece| PieceStore(&disk).keep_piece(piece.id, b"").unwrap());
+        PieceStore(&disk).keep_manifest(own).unwrap();
         let (now, pause) = Default::default();
         let agent = Agent::new(config(), Saved::read(&disk, &"a".into()).unwrap(), now);
-        let mut machine = Self { now, pause, agent, disk, part: manifest.parts[0][0].piece.id, number: 0 };
+        let mut machine = Self {
+            now,
+            pause,
+            agent,
+            disk,
+            part: manifest.parts[0][0].piece.id,
+            number: 0,
+            has_succeeded: None,
+        };
         input.into_iter().for_each(|input| machine.agent.handle(now, input));
         let heartbeat = LeaderHeartbeat {
             moved_away: Vec::new(),
@@ -46,15 +60,37 @@ impl Machine {
             catalog: Default::default(),
         };
         machine.hear("b", Message::LeaderHeartbeat(heartbeat));
-        let step = Step::Free { keepers: Vec::new() };
+        let step = Step::Free { keepers: KEEPERS.map(Into::into).into() };
         let order = Order { number: 1, run: HISTORY.run, manifest: manifest.id, source: "b".into(), step };
         machine.hear("b", Message::Repair(Repair::Order(order)));
+        if own.id != manifest.id {
+            let gift = Gift::Manifest(manifest.clone().into());
+            machine.agent.take_repair(
+                now,
+                &"b".into(),
+                Repair::Give { run: HISTORY.run, number: machine.number, gift },
+            );
+            machine.do_tasks();
+        }
         machine
     }
 
     fn hear(&mut self, from: &str, message: Message) {
-        let catalog: Catalog = Arc::new(|_| unreachable!("no run has work"));
         self.agent.handle(self.now, AgentInput::Message { from: from.into(), message });
+        self.do_tasks();
+    }
+
+    /// Its holders say all the while that they are still reading.
+    fn wait(&mut self, time: Duration) {
+        for _ in 0..time.div_duration_f32(timing::TICK) as u32 {
+            self.now += timing::TICK;
+            self.agent.tick(self.now);
+            self.hear("b", Message::Repair(Repair::Wait));
+        }
+    }
+
+    fn do_tasks(&mut self) {
+        let catalog: Catalog = Arc::new(|_| unreachable!("no run has work"));
         while let Some(output) = self.agent.poll_output() {
             match output {
                 AgentOutput::BlockingTask(task) => {
@@ -65,9 +101,16 @@ impl Machine {
                 AgentOutput::Send { message: Message::Repair(Repair::Ask { number, .. }), .. } => {
                     self.number = number
                 }
+                AgentOutput::Send {
+                    message: Message::Repair(Repair::Done { has_succeeded, .. }), ..
+                } => self.has_succeeded = Some(has_succeeded),
                 _ => {}
             }
         }
+    }
+
+    fn files(&self) -> usize {
+        self.disk.list().unwrap().iter().filter(|it| it.starts_with(&HISTORY.run.to_string())).count()
     }
 
     fn keeps_it_after(&mut self, answers: &[(&str, Gift)]) -> bool {
@@ -78,6 +121,14 @@ impl Machine {
     }
 }
 
+fn given_away(epoch: u32) -> Manifest {
+    let mut manifest = manifest(epoch, FINAL);
+    manifest.pieces_mut().for_each(|it| it.holders = vec!["b".into(), "c".into()]);
+    manifest
+}
+
+/// Those that have the scenario.
+const KEEPERS: [&str; 5] = ["b", "c", "d", "e", "f"];
 const PROOF: Gift = Gift::Proof { zone: None, chassis: 0 };
 const BOTH: [(&str, Gift); 2] = [("b", PROOF), ("c", PROOF)];
 
@@ -90,12 +141,65 @@ fn a_piece_goes_only_once_each_of_its_holders_has_proved_it_for_this_errand() {
 }
 
 #[test]
-fn a_proof_that_has_outlasted_a_pause_frees_nothing_until_it_is_renewed() {
-    for (renewal, stays) in [(PROOF, false), (Gift::Refusal, true)] {
-        let mut machine = Machine { pause: timing::PROOF_LIFE, ..Machine::told_to_free() };
+fn a_proof_that_has_outlasted_a_pause_frees_nothing_until_it_is_given_again() {
+    for (again, stays) in [(PROOF, false), (Gift::Refusal, true)] {
+        let mut machine = Machine { pause: timing::LONGEST_PAUSE_IN_FREEING, ..Machine::told_to_free() };
         assert!(machine.keeps_it_after(&BOTH));
         machine.pause = Duration::ZERO;
-        assert_eq!(machine.keeps_it_after(&[("b", PROOF), ("c", renewal)]), stays);
+        assert!(machine.keeps_it_after(&BOTH));
+        assert_eq!(machine.keeps_it_after(&[("b", PROOF), ("c", again)]), stays);
+    }
+}
+
+#[test]
+fn a_holder_may_take_long_over_its_proofs() {
+    let mut machine = Machine::told_to_free();
+    for _ in 0..2 {
+        machine.wait(10 * timing::LONGEST_PAUSE_IN_FREEING);
+        assert!(!machine.keeps_it_after(&BOTH));
+    }
+    assert_eq!(machine.has_succeeded, Some(true));
+}
+
+/// The clock shows no pause in any of these.
+#[test]
+fn a_piece_is_put_back_unless_each_holder_proves_it_after_its_removal_too() {
+    let mishaps: [fn(&mut Machine); 5] = [
+        |it| _ = it.keeps_it_after(&[("c", Gift::Refusal)]),
+        |it| it.agent.handle(it.now, AgentInput::LinkBroken { peer: "c".into() }),
+        |it| it.wait(2 * timing::ERRAND_SILENCE),
+        |it| it.hear("b", Message::Enrol { epoch: epoch(2), history: HISTORY }),
+        |it| _ = it.keeps_it_after(&[("b", PROOF)]),
+    ];
+    for (case, mishap) in mishaps.into_iter().enumerate() {
+        let mut machine = Machine::told_to_free();
+        assert!(!machine.keeps_it_after(&BOTH) && !machine.keeps_it_after(&BOTH[..1]));
+        mishap(&mut machine);
+        machine.do_tasks();
+        assert!(machine.keeps_it_after(&[]) && machine.agent.tidying.is_empty(), "case {case}");
+    }
+}
+
+#[test]
+fn a_removal_that_fails_is_not_called_done() {
+    let mut machine = Machine::told_to_free();
+    machine.disk.is_read_only.set(true);
+    (0..6).for_each(|_| assert!(machine.keeps_it_after(&BOTH)));
+    assert_eq!(machine.has_succeeded, Some(false));
+    assert!(machine.agent.holdings.since(0, Vec::new()).runs[0].1.has_surplus);
+}
+
+#[test]
+fn the_last_manifest_and_the_scenario_stay_for_as_long_as_a_part_does() {
+    // The scenario has a keeper in another zone, but the part has none.
+    for (zone_of_c, files) in [("east", 3), ("west", 0)] {
+        let mut machine = Machine::with(&given_away(1), &given_away(2), None);
+        let zones = ["east", zone_of_c, "north", "north", "north"];
+        let proofs =
+            KEEPERS.into_iter().zip(zones.map(|it| Gift::Proof { zone: Some(it.into()), chassis: 0 }));
+        let proofs = Vec::from_iter(proofs);
+        (0..2).for_each(|_| _ = machine.keeps_it_after(&proofs));
+        assert_eq!((machine.files(), machine.has_succeeded), (files, Some(true)));
     }
 }
 

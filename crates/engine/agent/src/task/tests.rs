@@ -47,6 +47,22 @@ fn disk_with(manifests: &[&Manifest]) -> Files {
     files
 }
 
+/// A witness is told of a checkpoint whether or not its disk has taken the manifest.
+#[test]
+fn a_disk_without_the_saved_manifest_keeps_the_last_that_lists_its_pieces() {
+    let (oldest, old, saved) = (manifest(1, FINAL), manifest(2, FINAL), manifest(3, FINAL));
+    let name = FileId::Manifest(HISTORY.run, saved.id).to_string();
+    for is_damaged in [false, true] {
+        let files = disk_with(&[&oldest, &old]);
+        if is_damaged {
+            files.put(&name, b"damaged").unwrap();
+        }
+        assert_eq!(PieceStore(&files).tidy(&saved, Complete).unwrap().manifests, [oldest.id]);
+        old.pieces().for_each(|piece| files.delete(&piece.id.to_string()).unwrap());
+        assert_eq!(PieceStore(&files).tidy(&saved, Complete).unwrap().manifests, [old.id]);
+    }
+}
+
 #[test]
 fn a_run_that_has_gone_back_spares_the_old_tail_of_a_checkpoint_that_is_further_on() {
     let tail = PieceId::of(HISTORY, PieceKind::Tail(CutId { epoch: 2, time: 20 }), b"");
@@ -99,7 +115,7 @@ fn a_refused_submission_is_discarded_only_where_it_has_nothing_but_its_scenario(
     let (saved, bare) = (manifest(2, 50), Files::default());
     PieceStore(&bare).keep_piece(saved.scenario.id, b"").unwrap();
     let is_left = |files: Files| {
-        PieceStore(&files).discard(HISTORY).map(|()| PieceStore(&files).piece(saved.scenario.id).is_ok())
+        PieceStore(&files).discard(HISTORY).map(|_| PieceStore(&files).piece(saved.scenario.id).is_ok())
     };
     assert_eq!([bare, disk_with(&[&saved])].map(|files| is_left(files).unwrap()), [false, true]);
 }

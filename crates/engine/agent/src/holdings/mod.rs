@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidewarp_catalog::Entry;
 use tidewarp_checkpoint::{
     Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, Manifest, ManifestSummary, PieceId,
-    PieceKind, RunId, Share,
+    PieceKind, RunId, Share, Tidied,
 };
 use tidewarp_coordinator::Record;
 use tidewarp_messages::{HeldManifest, HoldingsUpdate, RunHoldings};
@@ -32,7 +32,11 @@ pub struct Holdings {
 struct Run {
     /// One for each manifest.
     shares: Vec<Share>,
-    /// Those of their files that are missing or damaged, and how many ever were.
+    /// The pieces that no manifest here asks for, such as those that a rescue has brought. Other machines may count on them all the same.
+    unasked: BTreeSet<PieceId>,
+    /// Whether one of those has come since the last freeing, and no manifest since.
+    has_new_piece: bool,
+    /// Those of all these files that are missing or damaged, and how many ever were.
     bad: BTreeSet<FileId>,
     losses: u32,
     /// Files whose reads have failed. They count as no copies, and as no proof of absence either.
@@ -49,7 +53,33 @@ struct Run {
 
 impl Run {
     fn files(&self) -> impl Iterator<Item = FileId> {
-        self.shares.iter().flat_map(|share| &share.files).copied()
+        let unasked = self.unasked.iter().copied().map(FileId::Piece);
+        self.shares.iter().flat_map(|share| &share.files).copied().chain(unasked)
+    }
+
+    /// A share that loses a piece no longer counts as whole.
+    fn forget(&mut self, gone: &BTreeSet<FileId>) {
+        self.shares.retain(|it| !gone.contains(&FileId::Manifest(it.manifest.history.run, it.manifest.id)));
+        for share in self.shares.iter_mut().filter(|it| it.files.iter().any(|file| gone.contains(file))) {
+            share.files.retain(|file| !gone.contains(file));
+            share.own_copysets.clear();
+        }
+        self.unasked.retain(|&piece| !gone.contains(&FileId::Piece(piece)));
+        self.in_doubt.retain(|file| !gone.contains(file));
+        self.has_scenario &= !gone.iter().any(is_scenario);
+        self.review_files();
+    }
+
+    /// After a change of the shares, or the removal of pieces.
+    fn review_files(&mut self) {
+        for file in self.shares.iter().flat_map(|share| &share.files) {
+            if let FileId::Piece(piece) = file {
+                self.unasked.remove(piece);
+            }
+        }
+        self.has_new_piece &= self.unasked.iter().any(|it| it.kind != PieceKind::Scenario);
+        self.bad = self.files().filter(|file| self.bad.contains(file)).collect();
+        self.doubted = self.files().filter(|file| self.doubted.contains(file)).collect();
     }
 
     /// Those whose manifests can still be read.
@@ -80,17 +110,21 @@ impl Run {
             groups: share.groups.clone(),
             owed: share.owed.clone(),
         };
-        let &Self { losses, is_unreadable, has_scenario, has_surplus, .. } = self;
+        let &Self { losses, is_unreadable, has_scenario, has_surplus, has_new_piece, .. } = self;
         let bytes = self.newest_share().map_or(0, |share| share.bytes);
         RunHoldings {
             manifests: self.readable_shares().map(describe).collect(),
             bytes,
             losses,
-            has_scenario: has_scenario && !is_void,
-            has_surplus,
+            has_scenario: has_scenario && !is_void && !self.bad.iter().any(is_scenario),
+            has_surplus: has_surplus || has_new_piece,
             is_unreadable,
         }
     }
+}
+
+fn is_scenario(file: &FileId) -> bool {
+    matches!(file, FileId::Piece(it) if it.kind == PieceKind::Scenario)
 }
 
 impl Holdings {
@@ -108,7 +142,7 @@ impl Holdings {
     }
 
     pub fn take_in(&mut self, disk: DiskSummary) {
-        let DiskSummary { shares, in_doubt, unreadable, with_pieces, with_surplus, .. } = disk;
+        let DiskSummary { shares, in_doubt, unreadable, with_pieces, with_surplus, unasked, .. } = disk;
         let mut gained = with_pieces;
         gained.extend(shares.iter().map(|share| share.manifest.history.run));
         for run in gained {
@@ -123,6 +157,7 @@ impl Holdings {
         }
         self.doubtful.extend(in_doubt.iter().map(|file| file.run()));
         in_doubt.into_iter().for_each(|file| _ = self.change(file.run()).in_doubt.insert(file));
+        unasked.into_iter().for_each(|piece| _ = self.change(piece.history.run).unasked.insert(piece));
         with_surplus.into_iter().for_each(|run| self.set_surplus(run, true));
         unreadable.into_iter().for_each(|run| self.change(run).is_unreadable = true);
         self.version += 1;
@@ -187,43 +222,46 @@ impl Holdings {
         }
         run.shares.retain(|known| known.manifest.id != manifest.id);
         run.shares.push(share);
+        run.review_files();
     }
 
     pub fn set_surplus(&mut self, run: RunId, has_surplus: bool) {
-        self.change(run).has_surplus = has_surplus;
+        let run = self.change(run);
+        (run.has_surplus, run.has_new_piece) = (has_surplus, false);
     }
 
     /// As they begin to be removed, so that no scrub takes them for lost.
     pub fn note_freed(&mut self, run: RunId, pieces: &[PieceId]) {
-        let (run, freed) = (self.change(run), BTreeSet::from_iter(pieces.iter().copied().map(FileId::Piece)));
-        for share in run.shares.iter_mut().filter(|it| it.files.iter().any(|file| freed.contains(file))) {
-            share.files.retain(|file| !freed.contains(file));
-            share.own_copysets.clear();
-        }
-        run.in_doubt.retain(|file| !freed.contains(file));
-        run.has_scenario &= pieces.iter().all(|piece| piece.kind != PieceKind::Scenario);
-        run.has_surplus = false;
-    }
-
-    pub fn remove_manifests(&mut self, run: RunId, removed: &[CheckpointId]) {
         let run = self.change(run);
-        run.in_doubt.retain(|file| !matches!(file, FileId::Manifest(_, id) if removed.contains(id)));
-        run.shares.retain(|share| !removed.contains(&share.manifest.id));
-        run.bad = run.files().filter(|file| run.bad.contains(file)).collect();
-        run.doubted = run.files().filter(|file| run.doubted.contains(file)).collect();
+        run.forget(&pieces.iter().copied().map(FileId::Piece).collect());
+        run.has_surplus = true;
     }
 
-    /// Forgets the manifests that are lost, once the run has a later one. Nothing will write them again, and no tidying
-    /// will find them to remove.
+    /// The saved checkpoint has its copies, so an unasked piece that is lost is no longer missed.
+    pub fn note_tidied(&mut self, id: RunId, tidied: &Tidied) {
+        let run = self.change(id);
+        let unasked = run
+            .unasked
+            .iter()
+            .filter(|&&it| tidied.pieces.contains(&it) || run.bad.contains(&FileId::Piece(it)));
+        let manifests = tidied.manifests.iter().map(|&it| FileId::Manifest(id, it));
+        run.forget(&unasked.copied().map(FileId::Piece).chain(manifests).collect());
+        run.has_surplus |= tidied.has_failed;
+    }
+
+    /// Forgets the lost files that only replaced manifests ask for. Nothing will write them again, and no tidying will find them to remove.
     pub fn forget_replaced(&mut self, saved: impl Fn(RunId) -> Option<CheckpointId>) {
-        let lost_of = |(&id, run): (&RunId, &Run)| {
-            let is_lost = |file| run.bad.contains(&file) && !run.in_doubt.contains(&file);
-            let manifests = run.shares.iter().map(|share| share.manifest.id);
-            let lost = manifests.filter(|&it| is_lost(FileId::Manifest(id, it)) && Some(it) < saved(id));
-            Some((id, Vec::from_iter(lost))).filter(|(_, lost)| !lost.is_empty())
-        };
-        for (run, lost) in Vec::from_iter(self.runs.iter().filter_map(lost_of)) {
-            self.remove_manifests(run, &lost);
+        for id in Vec::from_iter(self.runs.iter().filter(|(_, run)| !run.bad.is_empty()).map(|(&id, _)| id)) {
+            let (run, saved) = (&self.runs[&id], saved(id));
+            let files_of = |are_replaced: bool| {
+                let shares =
+                    run.shares.iter().filter(move |it| (Some(it.manifest.id) < saved) == are_replaced);
+                BTreeSet::from_iter(shares.flat_map(|it| &it.files).copied())
+            };
+            let lost = &(&(&files_of(true) & &run.bad) - &files_of(false)) - &run.in_doubt;
+            if !lost.is_empty() {
+                self.change(id).forget(&lost);
+            }
         }
     }
 
@@ -241,13 +279,25 @@ impl Holdings {
         run.has_scenario = pieces.iter().any(|piece| piece.kind == PieceKind::Scenario);
         (run.shares, run.in_doubt) = (shares, in_doubt.into_iter().collect());
         run.has_surplus |= Share::unasked(&run.shares, pieces).next().is_some();
+        run.unasked = pieces.iter().copied().collect();
         run.bad =
             run.files().filter(|file| matches!(file, FileId::Piece(it) if !intact.contains(it))).collect();
+        run.review_files();
     }
 
     /// See [`RunHoldings::losses`].
     pub fn losses(&self, run: RunId) -> u32 {
         self.runs.get(&run).map_or(0, |run| run.losses)
+    }
+
+    /// For one that has just been written.
+    pub fn add_new_piece(&mut self, piece: PieceId) {
+        if !self.is_expected(FileId::Piece(piece)) {
+            let run = self.change(piece.history.run);
+            run.unasked.insert(piece);
+            run.has_new_piece |= piece.kind != PieceKind::Scenario;
+        }
+        self.add_piece(piece);
     }
 
     pub fn add_piece(&mut self, piece: PieceId) {
@@ -322,6 +372,8 @@ impl Holdings {
             let run = self.change(file.run());
             run.losses += u32::from(run.bad.insert(file));
             run.doubted.insert(file);
+            // Only a freeing shows that nobody needs it.
+            run.has_new_piece |= matches!(file, FileId::Piece(it) if run.unasked.contains(&it));
             if is_worth_logging && run.newest_share().is_some_and(|share| share.files.contains(&file)) {
                 tracing::warn!(%file, "a saved file is missing or damaged");
             }
@@ -362,3 +414,6 @@ impl Holdings {
         run
     }
 }
+
+#[cfg(test)]
+mod tests;
