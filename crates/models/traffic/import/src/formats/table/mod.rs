@@ -26,7 +26,7 @@ use numbers::{Evidence, Number};
 pub use parquet_text::ParquetText;
 pub use remainder::{Remainders, unused_columns};
 pub use stated_units::{Price, Term};
-pub use times::{parse_span, parse_time_of_day};
+pub use times::{parse_span, parse_time_of_day, split_date};
 pub use totals::Sum;
 
 pub struct Table {
@@ -226,6 +226,11 @@ impl Table {
 
     pub fn text(&self, column: Column) -> Option<&str> {
         Some(self.rows.field(column?)).filter(|text| !is_blank(text))
+    }
+
+    /// A word such as `NA`, which [`Self::text`] takes for an empty cell.
+    pub fn word_for_blank(&self, column: Column) -> Option<&str> {
+        Some(self.rows.field(column?)).filter(|text| !text.is_empty() && is_blank(text))
     }
 
     pub fn id(&self, column: Column) -> Option<&str> {
