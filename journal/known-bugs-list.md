@@ -25,7 +25,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | fault | now |
 |---|---|
 | `adopt` deletes a run whose finished folder was resumed | [Mended](bugs/resume-of-a-finished-folder-does-not-keep-its-run.md) |
-| A surplus copy is freed on a proof of one second, whose clock does not count suspension, and whose renewal does not read the file. It was argued that no freeing can be safe | Listed |
+| A surplus copy is freed on a proof of one second, whose clock does not count suspension, and whose renewal does not read the file. It was argued that no freeing can be safe | [Mended](bugs/old-proof-frees-the-last-copy.md), so the argument was wrong |
 | Above 300 machines a loss goes unseen for 4 s | Open, with a test |
 | A disk that turns slow after a repair has chosen it sets that repair's pace | Listed |
 | A run that waits for a lost piece copies no other that takes over 3 s. A manifest that takes over 20 s to cross a link shows no progress. A piece that takes 40 s to read meets the time limit | Listed |
