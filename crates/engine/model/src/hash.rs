@@ -42,7 +42,8 @@ pub fn event_fingerprint<E: Pod>(time: Time, sent: Time, lp: LpId, payload: &E) 
 #[inline(always)]
 pub(crate) fn audit_hash<E: Pod>(time: Time, sent: Time, lp: LpId, payload: &E) -> u64 {
     const FACTOR: u64 = 0xa24b_aed4_963e_e407;
-    let absorb = |hash: u64, word: u64| fold(hash ^ word, FACTOR);
+    // The hash so far is added in, or a word that equals it would wipe it out.
+    let absorb = |hash: u64, word: u64| hash.wrapping_add(fold(hash ^ word, FACTOR));
     let (mut hash, (words, rest)) = (FACTOR, bytemuck::bytes_of(payload).as_chunks());
     for &word in words {
         hash = absorb(hash, u64::from_le_bytes(word));
