@@ -135,6 +135,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md#open-b
 | [import-precedence](import-precedence.md) | Which of several statements about a road or a class holds? |
 | [validation](validation.md) | Where do a validation's journey times come from, and which criteria does it state? |
 | [stated-readings](stated-readings.md) | How is a table's meaning settled, without guessing from lists of words? |
+| [doubts-of-lists](doubts-of-lists.md) | Which doubts does a list of trips get, and when is an unread column asked about? |
 | [import-speed](import-speed.md) | How does a region import in seconds? |
 | [python-and-own-data](python-and-own-data.md) | How does a planner get in, with Python, OMX and OpenStreetMap? |
 | [compiled-networks](compiled-networks.md) | In what form does a real network reach the workers? |

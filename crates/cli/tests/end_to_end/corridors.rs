@@ -104,3 +104,44 @@ fn a_corridor_never_stops_short_in_silence() {
         rig.json("pass/study.json")["history"][0]["loading"]["totals"]["toll_cents"].as_f64().unwrap();
     assert!((cents - 200.0 * (100.0 + 70.0 * 3.0 / 7.0)).abs() < 100.0, "{cents}");
 }
+
+fn cents_paid(rig: &Rig, project: &str, out: &str) -> u64 {
+    rig.write("project.toml", project);
+    rig.ok(&format!("{ASSIGN} {out}"));
+    rig.json(&format!("{out}/final/summary.json"))["model"]["toll_cents"].as_u64().unwrap()
+}
+
+#[test]
+fn a_corridor_has_the_reserved_lanes_of_its_roads() {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n");
+    rig.write(
+        "files/link.csv",
+        "link_id,name,from_node_id,to_node_id,directed,length,lanes\nmain,Bay Freeway,1,2,true,1000,2\n",
+    );
+    rig.write("files/lane.csv", "lane_id,link_id,lane_num,allowed_uses\n1,main,1,hov2\n2,main,2,all\n");
+    rig.write("files/demand.csv", "origin,destination,sov,hov2\n1,2,5,5\n");
+    rig.import("--period 07:00-08:00 --length-unit metres");
+    let corridor = "[[toll]]\nstreet = 'Bay Freeway'\nends = [1, 2]\none_way = true\nprice = 2";
+    assert_eq!(cents_paid(&rig, corridor, "street"), 10 * 200);
+}
+
+#[test]
+fn a_node_with_no_coordinates_is_on_its_neighbours_side_of_a_cordon() {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/node.csv", "node_id,x_coord,y_coord\nhome,,\na,0,0\nb,1000,0\nc,3000,0\nfar,,\n");
+    let links =
+        "h,home,a,false,100\nab,a,b,false,1000\nbc,b,c,false,2000\nf,far,c,false,100\nfb,far,b,false,2000\n";
+    rig.write("files/link.csv", &format!("link_id,from_node_id,to_node_id,directed,length\n{links}"));
+    rig.write("files/demand.csv", "origin,destination,depart\nhome,b,07:00\nc,home,07:10\n");
+    rig.import("--length-unit metres");
+    let cordon = |east, more| {
+        format!("[[toll]]\ncordon = [[-9, -9], [{east}, -9], [{east}, 9], [-9, 9]{more}]\nprice = 2")
+    };
+    assert_eq!(cents_paid(&rig, &cordon(500, ""), "west"), 200);
+    rig.write("project.toml", &cordon(2000, ""));
+    rig.refuses(&format!("{ASSIGN} both"), "\"far\" has no coordinates");
+    assert_eq!(cents_paid(&rig, &cordon(2000, ", 'far'"), "named"), 200);
+}

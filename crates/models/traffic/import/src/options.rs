@@ -63,6 +63,8 @@ pub enum DepartUnit {
     /// 730 is 07:30
     #[value(alias = "hhmm")]
     Clock,
+    /// 0.5 is noon, as in a spreadsheet
+    Days,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

@@ -76,6 +76,11 @@ impl Modes {
         self.0.iter().any(|it| it.is_called(name))
     }
 
+    /// Whether the network's files define it, or a synonym of it.
+    pub fn gives_figures_to(&self, name: &str) -> bool {
+        self.0.iter().any(|it| !it.is_a_tables && (it.is_called(name) || are_synonyms(&it.names[0], name)))
+    }
+
     /// The class of a table that names none.
     pub fn name_for_cars(&self) -> &str {
         ["car", "auto", "passenger"].into_iter().find(|name| self.defines(name)).unwrap_or("car")

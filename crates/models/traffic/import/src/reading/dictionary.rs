@@ -227,6 +227,10 @@ impl Name {
         !self.unknown.is_empty()
     }
 
+    pub fn has_only_unknown_words(&self) -> bool {
+        self.has_unknown_words() && self.vehicles.is_empty() && self.descriptions.is_empty()
+    }
+
     /// Whether any part of it is in this list.
     pub fn has(&self, list: &str) -> bool {
         self.parts().any(|key| has(list, key))

@@ -46,8 +46,9 @@ impl Headings<'_> {
         let has_periods = table.headings().any(|it| it.split('_').any(|word| self.is_period(word)));
         let [plain, mut whole] = [outside, &label].map(|text| self.of_words(text, has_periods));
         whole.counts_persons |= words_of(table.remark(at)).iter().any(|word| lists("persons", word));
-        if twins.is_empty() {
-            // A lone `Trips (AM)` leaves when the table does.
+        if twins.is_empty() && whole.scope.period.as_deref() == Some("am") && !self.periods.contains_key("am")
+        {
+            // A lone `Trips (AM)` leaves when the table does, which is in the morning unless that says otherwise.
             (whole.scope.hours, whole.scope.period) = (plain.scope.hours, plain.scope.period.clone());
         }
         let is_a_capital =
@@ -110,7 +111,7 @@ impl Headings<'_> {
         span.map_or(Hours::Other, Hours::Span)
     }
 
-    fn of_words(&self, text: &str, has_periods: bool) -> Title {
+    pub fn of_words(&self, text: &str, has_periods: bool) -> Title {
         let (span, rest) = match text.trim() {
             text if self.periods.contains_key(&text.to_lowercase()) => {
                 (Some(text.to_lowercase()), String::new())

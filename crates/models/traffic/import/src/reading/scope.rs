@@ -1,9 +1,12 @@
 //! Which vehicles and hours a column or a label stands for, and so which others it may add up.
 
+use std::collections::BTreeSet;
+
 use super::{Claim, Entry, Meaning, Name, Role, Statement};
 use crate::demand::Period;
 use crate::problem::Result;
 
+const MINUTE_MS: u32 = 60_000;
 const DAY_MS: u32 = 86_400_000;
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -34,6 +37,19 @@ fn holds(whole: Period, part: Period) -> bool {
         || (whole.length == DAY_MS && part.start.max(whole.start) < DAY_MS)
 }
 
+/// Parts that end in the minute before the next begins fill it too.
+fn is_filled(whole: Period, parts: impl Iterator<Item = Hours>) -> bool {
+    let spans = parts.filter_map(|hours| if let Hours::Span(part) = hours { Some(part) } else { None });
+    // A day's night may lie on either side of it.
+    let shifts = [0, DAY_MS, 2 * DAY_MS];
+    let spans = BTreeSet::from_iter(spans.flat_map(|it| shifts.map(|shift| (it.start + shift, it.length))));
+    let join = |end: u32, (start, length): (u32, u32)| {
+        if start <= end + MINUTE_MS { end.max(start + length) } else { end }
+    };
+    let start = whole.start + DAY_MS;
+    spans.into_iter().fold(start, join) + MINUTE_MS >= start + whole.length
+}
+
 impl Scope {
     pub fn of_vehicles(name: Name) -> Self {
         Self { vehicles: Some(name), ..Self::default() }
@@ -62,6 +78,16 @@ impl Scope {
             (Some(whole), Some(part)) => whole.includes(part),
             (Some(whole), None) => !part.has_the_hours_of(self) && whole.includes(&Name::default()),
         }
+    }
+
+    /// Whether the two have the same vehicles and some of the same hours, though neither holds the other.
+    fn straddles(&self, other: &Self) -> bool {
+        let (Hours::Span(one), Hours::Span(two)) = (self.hours, other.hours) else { return false };
+        one.start < two.start + two.length
+            && two.start < one.start + one.length
+            && !(holds(one, two) || holds(two, one))
+            && self.has_the_vehicles_of(other)
+            && other.has_the_vehicles_of(self)
     }
 
     pub fn includes(&self, part: &Self) -> bool {
@@ -109,8 +135,11 @@ fn claim_by_scope(whole: usize, entries: &[Entry], scopes: &[Scope]) -> Claim {
     if let Some(&rival) =
         rivals.iter().find(|&&at| parts.is_empty() && (scopes[at].rank, at) < (own.rank, whole))
     {
-        // Two spellings of one period in rows are that period twice.
-        return if own.hours == Hours::All { Claim::Total(vec![vec![rival]]) } else { Claim::Settled };
+        return if own.hours == Hours::All {
+            Claim::Total(vec![vec![rival]])
+        } else {
+            Claim::Overlaps(vec![rival])
+        };
     }
 
     // A sum may leave out those who do not drive, or taxis and vans.
@@ -132,7 +161,17 @@ fn claim_by_scope(whole: usize, entries: &[Entry], scopes: &[Scope]) -> Claim {
         !(parts.is_empty() || own.meaning() == Some(Meaning::Cars) && parts.iter().all(is_beside))
     });
     choices.dedup();
+    let overlapped =
+        (0..entries.len()).filter(|&at| entries[at].role.vehicles().is_some() && own.straddles(&scopes[at]));
+    let overlapped = Vec::from_iter(overlapped);
     match own.meaning() {
+        _ if choices.is_empty() && !overlapped.is_empty() => Claim::Overlaps(overlapped),
+        _ if let Hours::Span(span) = own.hours
+            && !parts.is_empty()
+            && parts.iter().all(is_longer) =>
+        {
+            Claim::Spanning { choices, is_filled: is_filled(span, parts.iter().map(|&at| scopes[at].hours)) }
+        }
         _ if is_a_total => Claim::Total(choices),
         Some(_) => Claim::Perhaps(choices),
         None if entries[whole].name.is_empty() => Claim::Suspect,

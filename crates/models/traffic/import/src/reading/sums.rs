@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use super::{Entry, Role};
+use super::{Entry, Name, Role};
 
 /// Every choice among so many names is tried as the parts of another, on so many of its rows at first.
 const MOST_PARTS: usize = 12;
@@ -20,6 +20,10 @@ const MANY_ROWS: usize = 8;
 pub enum Claim {
     /// It is their sum, as `Total` is.
     Total(Vec<Vec<usize>>),
+    /// The same, though only because its hours hold theirs. They may not fill those.
+    Spanning { choices: Vec<Vec<usize>>, is_filled: bool },
+    /// It has some of the hours of these, and so perhaps some of their trips.
+    Overlaps(Vec<usize>),
     /// It may be their sum, as `auto` may be of `sov` and `hov2`. With no choices, it is no sum by its name.
     Perhaps(Vec<Vec<usize>>),
     /// The name means nothing.
@@ -89,7 +93,11 @@ impl<Row: Ord + Copy> Sums<Row> {
     pub fn check(&mut self, entries: &mut [Entry], claims: &[Claim]) -> Vec<String> {
         // A subtotal is taken out before the total that includes it is tried.
         let rank = |&at: &usize| match &claims[at] {
-            Claim::Total(choices) => (1, choices.first().map_or(0, Vec::len)),
+            Claim::Total(choices) | Claim::Spanning { choices, .. } => {
+                (1, choices.first().map_or(0, Vec::len))
+            }
+            // A peak hour overlaps two of the clock's.
+            Claim::Overlaps(others) => (2, usize::MAX - others.len() * entries.len() - at),
             _ => (0, entries[at].total.unwrap_or(0.0) as usize),
         };
         let (mut order, mut guesses) = (Vec::from_iter(0..entries.len()), Vec::new());
@@ -114,13 +122,35 @@ impl<Row: Ord + Copy> Sums<Row> {
             |parts: &[usize]| Vec::from_iter(parts.iter().map(|&at| &*entries[at].name)).join("` + `");
         match claim {
             Claim::Settled => return None,
-            Claim::Total(choices) => {
+            Claim::Overlaps(others) => {
+                let shares_rows =
+                    |other: &&usize| !self.are_measured && self.compare(whole, &[**other]).rows > 0;
+                let other = others.iter().find(shares_rows)?;
+                let doubt = format!(
+                    "the hours of `{name}` and `{}` overlap, so both may count the same trips",
+                    entries[*other].name
+                );
+                (entries[whole].doubt, entries[whole].role) = (Some(doubt), Role::Ignored);
+                self.series[whole].0.clear();
+                return None;
+            }
+            Claim::Total(choices) | Claim::Spanning { choices, .. } => {
                 let choices = Vec::from_iter(choices.iter().map(|parts| self.spelt_out(whole, parts)));
                 let compared =
                     Vec::from_iter(choices.iter().map(|parts| (parts, self.compare(whole, parts))));
                 let agrees = |it: &Comparison| it.misses <= if self.are_measured { it.rows / 2 } else { 0 };
                 let sum = compared.iter().find(|(_, it)| it.rows > 0 && agrees(it) && it.is_close_in_all);
-                if let Some((parts, _)) = sum {
+                if let Some((parts, found)) = sum {
+                    if let Claim::Spanning { is_filled, .. } = *claim
+                        && !(self.are_measured
+                            || found.chance < CHANCE
+                            || is_filled && found.parts_with_figures > 1)
+                    {
+                        entries[whole].doubt = Some(format!(
+                            "`{name}` equals `{}`, but has other hours too, so it may be no total",
+                            names(parts)
+                        ));
+                    }
                     self.pass_over(whole, parts, entries);
                 } else if let Some((parts, _)) = compared.iter().find(|(_, it)| it.rows > 0) {
                     let verb = if parts.len() > 1 { "include" } else { "include or repeat" };
@@ -157,6 +187,8 @@ impl<Row: Ord + Copy> Sums<Row> {
                 return Some(format!("{text}, so it is taken for their subtotal"));
             }
             Claim::Unknown if found.shares_vary || entries[whole].doubt.is_some() => {}
+            Claim::Unknown
+                if !self.are_measured && name.len() > 1 && Name::new(&name).has_only_unknown_words() => {}
             Claim::Suspect => {}
             _ if is_proven && found.rows >= MANY_ROWS => {}
             _ => {

@@ -6,7 +6,7 @@ use tidewarp_model::hash::mix;
 use crate::gmns::town;
 use crate::rig::{Files, Import, at};
 
-const PAIRS: [[&str; 2]; 5] = [["A", "B"], ["A", "C"], ["A", "D"], ["B", "D"], ["C", "D"]];
+pub const PAIRS: [[&str; 2]; 5] = [["A", "B"], ["A", "C"], ["A", "D"], ["B", "D"], ["C", "D"]];
 const PERIODS: [(&str, &str); 2] = [("07:00-08:00", "AM"), ("16:00-17:00", "PM")];
 
 /// Each line is one kind of vehicles.
@@ -36,10 +36,10 @@ const TOTALS: [&str; 7] = ["Total", "All modes", "All vehicles", "Gesamt", "Sum"
 const MEASURES: [&str; 6] =
     ["distance", "Car time (min)", "truck %", "Entfernung", "auto_occupancy", "pair_id"];
 
-struct Draws(u64);
+pub struct Draws(pub u64);
 
 impl Draws {
-    fn below(&mut self, limit: usize) -> usize {
+    pub fn below(&mut self, limit: usize) -> usize {
         self.0 += 1;
         (mix(self.0) % limit as u64) as usize
     }

@@ -266,3 +266,27 @@ fn a_word_that_is_not_understood_admits_no_whole_class() {
     assert_eq!(by_payment.import(&[]).routes().iter().filter(|route| *route == "a").count(), 1);
     assert_eq!(files("school_bus").import(&[]).routes(), ["b c"; 2]);
 }
+
+#[test]
+fn a_use_or_a_toll_for_some_of_a_kind_is_not_for_the_rest() {
+    for (all, some) in
+        [("car", "car_permit"), ("car", "car_electric"), ("auto", "auto_vip"), ("light_truck", "heavy_truck")]
+    {
+        for is_defined in [false, true] {
+            let classed = |files: Files| {
+                let files =
+                    files.with("demand.csv", format!("o,d,depart,class\nA,D,7:00,{all}\nA,D,7:10,{some}\n"));
+                let definitions = format!("use,persons_per_vehicle,pce\n{all},1,1\n{some},1,1\n");
+                if is_defined { files.with("use_definition.csv", definitions) } else { files }
+            };
+            assert_eq!(ways(&classed(bridge("allowed_uses", some)), &[]), "rb", "{some} {is_defined}");
+            assert_eq!(
+                ways(&classed(bridge(&format!("toll,toll_{some}"), "2,0")), &[]),
+                "rb",
+                "{some} {is_defined}"
+            );
+        }
+    }
+    let import = bridge("toll,toll_car_cash", "0.1,2").import(&[]);
+    assert!(import.tolls("07:30") == [0.1] && import.has_note("not used: the tolls for `car_cash`"));
+}

@@ -7,6 +7,8 @@ mod compiled_file;
 mod contradictions;
 mod coordinates;
 mod demand_tables;
+mod doubtful_tables;
+mod drawn_shapes;
 mod drawn_tables;
 mod gmns;
 mod gmns_dialects;

@@ -137,3 +137,34 @@ fn a_value_of_time_is_that_of_the_drivers_subpopulation_and_mode() {
         assert_eq!(tolled(scoring, &[""]).import(&[]).routes(), [expected], "{scoring}");
     }
 }
+
+#[test]
+fn types_of_vehicle_that_share_a_class_do_not_lend_it_one_of_their_names() {
+    for (types, expected) in [
+        (["diesel", "electric", "electric"], &["car"][..]),
+        (["electric", "diesel", "electric"], &["car"]),
+        (["diesel", "truck", "electric"], &["car-1", "truck"]),
+        (["diesel"; 3], &["diesel"]),
+    ] {
+        let persons = (0..3).map(|id| format!("<person id='{id}'><plan>{COMMUTE}</plan></person>"));
+        let vehicles = types
+            .iter()
+            .zip(0..)
+            .map(|(kind, id)| format!("<vehicleType id='{kind}'/><vehicle id='{id}' type='{kind}'/>"));
+        let settings = [("qsim", "vehiclesSource=fromVehiclesData"), ("vehicles", "vehiclesFile=fleet.xml")];
+        let files = ring()
+            .with("plans.xml", format!("<population>{}</population>", String::from_iter(persons)))
+            .with(
+                "fleet.xml",
+                format!("<vehicleDefinitions>{}</vehicleDefinitions>", String::from_iter(vehicles)),
+            )
+            .with("config.xml", config(&settings));
+        let import = files.import(&[]);
+        let names = Vec::from_iter(import.rules().classes.into_iter().map(|class| class.name));
+        assert!(names == expected || (names.is_empty() && expected == ["car"]), "{types:?} gave {names:?}");
+        assert_eq!(
+            import.has_note("types of vehicle of one size (`diesel`, `electric`)"),
+            expected != ["diesel"]
+        );
+    }
+}

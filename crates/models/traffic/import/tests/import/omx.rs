@@ -69,3 +69,22 @@ fn rows_and_columns_have_their_own_lookups() {
             .contains("more than one")
     );
 }
+
+#[test]
+fn a_matrix_that_is_named_for_a_period_has_its_classs_figures() {
+    for (name, size) in [("truck", 2.5), ("TRUCK_AM", 2.5), ("pm_trucks_trips", 2.5), ("van_AM", 1.5)] {
+        let scratch = tempfile::NamedTempFile::new().unwrap();
+        let file = H5File::create(scratch.path()).unwrap();
+        let matrix =
+            file.create_group("data").unwrap().new_dataset::<f32>().shape([2, 2]).create(name).unwrap();
+        matrix.write_raw(&[0.0_f32, 1.0, 0.0, 0.0]).unwrap();
+        drop(matrix);
+        file.close().unwrap();
+        let files = Files::new("gmns")
+            .with("node.csv", "node_id\n1\n2\n")
+            .with("link.csv", "from_node_id,to_node_id,directed,length\n1,2,false,1\n")
+            .with("use_definition.csv", "use,persons_per_vehicle,pce\ncar,1,1\ntruck,1,2.5\nvan,1,1.5\n")
+            .with("trips.omx", std::fs::read(scratch.path()).unwrap());
+        assert_eq!(files.import(&["--matrix", name]).rules().classes[0].size, size, "{name}");
+    }
+}

@@ -156,7 +156,10 @@ fn a_charge_is_paid_once_by_those_whom_it_is_for() {
     ] {
         assert_eq!(block(tags).import(&["--vot", "20"]).tolls("07:00"), [both_ways], "{tags}");
     }
-    assert_eq!(with_node("barrier=toll_booth,charge=2,direction=forward").import(&[]).tolls("07:00"), [2.0]);
+    for point in ["barrier=toll_booth", "highway=toll_gantry"] {
+        let import = with_node(&format!("{point},charge=2,direction=forward")).import(&[]);
+        assert_eq!(import.tolls("07:00"), [2.0], "{point}");
+    }
 
     let (street, toll) = ("highway=primary", "highway=primary,oneway=yes,toll=yes,charge=3 EUR");
     for booth in ["", "barrier=toll_booth,charge=3 EUR"] {

@@ -176,3 +176,13 @@ fn a_pivot_table_is_a_matrix() {
     let pivot = "Sum of trips,Column Labels,,\nRow Labels,B,D,Grand Total\nA,30,90,120\nB,,5,5\nGrand Total,30,95,125";
     assert_eq!(trips(pivot, &[]), 125);
 }
+
+#[test]
+fn rows_above_a_wider_heading_are_no_title() {
+    let said = refusal(
+        "demand.csv",
+        "origin,destination,trips\nA,D,600\norigin,destination,trips,note\nA,B,100,new\n",
+    );
+    assert!(said.contains("another with more columns on line 3"), "{said}");
+    assert_eq!(trips("origin,by zone\nyear,2031\norigin,destination,trips\nA,B,100\n", &[]), 100);
+}

@@ -151,3 +151,12 @@ fn a_toll_is_in_the_unit_of_its_heading() {
     assert_eq!(files("$", 12).import(&[]).tolls("07:00"), [12.0]);
     assert!(files("cents/mile", 5).refusal(&[]).contains("by distance"));
 }
+
+#[test]
+fn a_column_of_tolls_is_not_taken_for_speeds() {
+    let net = "<NUMBER OF ZONES> 2\n<NUMBER OF NODES> 2\n<FIRST THRU NODE> 1\n<NUMBER OF LINKS> 1\n<END OF METADATA>\n\
+               ~ init_node term_node capacity length free_flow_time b power toll link_type ;\n1 2 1800 1 1 0.15 4 250 1 ;\n";
+    let trips = "<NUMBER OF ZONES> 2\n<END OF METADATA>\nOrigin 1\n2 : 5;\n";
+    let said = Files::new("tntp").with("a_net.tntp", net).with("a_trips.tntp", trips).refusal(&[]);
+    assert!(said.contains("the column of tolls is among the first eight"), "{said}");
+}

@@ -117,7 +117,15 @@ impl<'a> Street<'a> {
     fn links_called(editor: &Editor, name: &str) -> Vec<Link> {
         let name = plain(name);
         let is_meant = |link: &Link| !name.is_empty() && plain(editor.roads.street(link.id)) == name;
-        editor.links.iter().copied().filter(is_meant).collect()
+        // Reserved lanes have the id and the ends of their road, but a name of their own.
+        let mut ids = BTreeMap::<_, Vec<String>>::new();
+        for road in editor.links.iter().filter(|link| is_meant(link)) {
+            ids.entry([road.from, road.to]).or_default().push(editor.link_id(road));
+        }
+        let is_part = |link: &Link| {
+            ids.get(&[link.from, link.to]).is_some_and(|ids| ids.contains(&editor.link_id(link)))
+        };
+        editor.links.iter().copied().filter(is_part).collect()
     }
 
     /// Infinite if the map does not say.

@@ -1,5 +1,7 @@
 //! `[[toll]]`, `[[restrict]]` and `[[ban]]`. Each replaces what held before for its links, classes and hours.
 
+use std::collections::BTreeMap;
+
 use tidewarp::{LpId, ScenarioError, Setting};
 use tidewarp_import::Outline;
 use tidewarp_traffic::Link;
@@ -121,6 +123,29 @@ fn turns(editor: &Editor, table: &Setting) -> Result<Vec<Vec<Link>>, ScenarioErr
 }
 
 /// The links that enter an area, which is given by its nodes or by its corners.
+/// A node with no coordinates lies on the side of its neighbours. It fails with one that has them on both.
+fn sides_of_unplaced(
+    editor: &Editor,
+    side: impl Fn(LpId) -> Option<bool>,
+) -> Result<BTreeMap<LpId, bool>, LpId> {
+    let (mut onward, mut reached, mut sides) =
+        (BTreeMap::<LpId, Vec<LpId>>::new(), Vec::new(), BTreeMap::new());
+    for [node, other] in editor.links.iter().flat_map(|link| [[link.from, link.to], [link.to, link.from]]) {
+        match editor.position(node).is_none().then(|| [side(node), side(other)]) {
+            Some([None, Some(side)]) => reached.push((node, side)),
+            Some([None, None]) => onward.entry(node).or_default().push(other),
+            _ => {}
+        }
+    }
+    while let Some((node, side)) = reached.pop() {
+        if sides.insert(node, side) == Some(!side) {
+            return Err(node);
+        }
+        reached.extend(onward.remove(&node).into_iter().flatten().map(|next| (next, side)));
+    }
+    Ok(sides)
+}
+
 fn links_into(editor: &Editor, cordon: &Setting) -> Result<Vec<Link>, ScenarioError> {
     let (mut nodes, mut corners) = (Vec::new(), Vec::new());
     for item in cordon.list()? {
@@ -129,9 +154,19 @@ fn links_into(editor: &Editor, cordon: &Setting) -> Result<Vec<Link>, ScenarioEr
             Err(_) => nodes.push(editor.node(&item)?),
         }
     }
-    let outline = Outline::new(vec![corners]);
-    let is_inside =
-        |lp| nodes.contains(&lp) || editor.position(lp).is_some_and(|point| outline.encloses(point));
+    let (has_corners, outline) = (!corners.is_empty(), Outline::new(vec![corners]));
+    let side = |lp| match editor.position(lp) {
+        _ if nodes.contains(&lp) => Some(true),
+        _ if !has_corners => Some(false),
+        position => position.map(|point| outline.encloses(point)),
+    };
+    let unplaced = sides_of_unplaced(editor, side).map_err(|lp| {
+        let id = editor.node_id(lp);
+        cordon.error(format!(
+            "the node {id:?} has no coordinates, and is linked to both sides; give it some, or add its id if it is inside"
+        ))
+    })?;
+    let is_inside = |lp| side(lp).unwrap_or_else(|| unplaced.get(&lp) == Some(&true));
     let links = Vec::from_iter(
         editor.links.iter().copied().filter(|link| is_inside(link.to) && !is_inside(link.from)),
     );

@@ -3,7 +3,7 @@
 
 use tidewarp_traffic::rules::VehicleKind;
 
-use super::other_columns::OtherColumns;
+use super::other_columns::{OtherColumns, Rows};
 use super::survey::Survey;
 use super::{DemandFile, square};
 use crate::formats::input::Input;
@@ -73,15 +73,20 @@ pub fn read(
     let mut others = OtherColumns::of(&table);
     survey.gather(&mut table, &mut others, trips, notes)?;
     let mut says = survey.settle_labels(&table)?;
-    let has_twins = !survey.lists_trips && survey.figures.repeated_pairs(|_| true) > 0;
+    let is_a_list = survey.has_a_row_for_each_trip();
+    let twins = if is_a_list { Vec::new() } else { survey.figures.some_twins() };
+    let has_twins = !twins.is_empty();
     let guesses = survey.check_sums(&mut says)?;
     let mut reading = survey.reading();
     if survey.lists_trips && survey.has_single_trips() {
         others.doubt_weights(&mut reading, &table);
+        survey.doubt_counts(&mut reading, &mut table, &others);
     }
+    survey.doubt_repeated_ids(&mut reading);
     doubt_car_units(&mut reading, &table, file, &says, notes);
     others.doubt_parties(&mut reading, &table);
-    others.doubt(&mut reading, &table, &says, has_twins, &file.modes);
+    let rows = Rows { twins, may_span_days: is_a_list && !survey.is_weighted(), clock: survey.clock() };
+    others.doubt(&mut reading, &table, &says, &rows, &file.modes);
     reading.settle(|statement| file.draft(files, &statement))?;
     if !survey.lists_trips && survey.volumes.iter().all(|volume| volume.is_tentative) {
         let fix = "add a column headed volume or trips, or name it as `column` in demand.toml";

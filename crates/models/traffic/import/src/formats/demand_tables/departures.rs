@@ -25,6 +25,8 @@ const MOST_MINUTES: f64 = 2880.0;
 /// A day has so many quarters of an hour.
 const MOST_PERIODS: f64 = 96.0;
 
+const DAYS_OR_HOURS: &str = "write times such as 07:30, or give --depart-unit hours or days";
+
 /// The vehicles of a row that gives a moment leave so far apart, at about half of what a lane passes, within a limit.
 const HEADWAY_MS: f64 = 4000.0;
 const LONGEST_SPREAD: Time = 15 * MINUTE;
@@ -37,6 +39,15 @@ enum When {
     Named(String),
     Moment(Time),
     Number(f64),
+}
+
+/// What the rows' own times show, which tells whether another column may be needed to read them.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    pub may_have_twelve_hours: bool,
+    pub has_whole_hours: bool,
+    /// They are as few and as round as the starts of periods, if there are any.
+    pub is_coarse: bool,
 }
 
 pub struct Departures<'a> {
@@ -114,9 +125,26 @@ impl<'a> Departures<'a> {
         self.key != "period"
     }
 
-    /// A single trip's end is its arrival.
     pub fn expect_single_trips(&mut self) {
-        (self.end, self.may_be_durations) = (None, false);
+        self.may_be_durations = false;
+    }
+
+    pub fn clock(&self) -> Clock {
+        let is_in_hours = self.unit.is_none_or(|unit| unit == DepartUnit::Hours);
+        let starts = self.times.iter().map(|(_, when, _)| match *when {
+            When::Span(period) => Some(period.start.into()),
+            When::Moment(time) => Some(time),
+            When::Number(hours) if is_in_hours => Some((hours * HOUR as f64) as Time),
+            _ => None,
+        });
+        let all =
+            |test: &dyn Fn(Time) -> bool| self.are_given() && starts.clone().all(|it| it.is_some_and(test));
+        Clock {
+            may_have_twelve_hours: all(&|time| time < 13 * HOUR),
+            has_whole_hours: all(&|time| time.is_multiple_of(HOUR)),
+            is_coarse: starts.clone().flatten().all(|time| time.is_multiple_of(5 * MINUTE))
+                && self.times.len() <= 288,
+        }
     }
 
     /// The number of a period that a heading or a statement names.
@@ -141,6 +169,15 @@ impl<'a> Departures<'a> {
             return Ok(number);
         }
         let ((when, place), number) = (read(self)?, self.times.len() as u32);
+        if let When::Span(period) = when
+            && self.unit.is_none_or(|unit| unit == DepartUnit::Hours)
+            && may_end_after_noon(text, period)
+        {
+            let problem = format!("`{text}` may end in the afternoon, or in the night after it");
+            return Err(
+                place.error(problem, "write 1:00 as 13:00 or 1:00 PM, or as 25:00 if it is the next day's")
+            );
+        }
         self.numbers.insert(text.into(), number);
         self.times.push((number, when, place));
         Ok(number)
@@ -216,6 +253,7 @@ impl<'a> Departures<'a> {
 
     fn in_unit(&self, number: f64, unit: DepartUnit, at: &impl Located) -> Result<Time> {
         let time = match unit {
+            DepartUnit::Days => number * 24.0 * HOUR as f64,
             DepartUnit::Hours => number * HOUR as f64,
             DepartUnit::Minutes => number * MINUTE as f64,
             DepartUnit::Seconds => number * 1000.0,
@@ -250,8 +288,7 @@ impl<'a> Departures<'a> {
                 let problem = format!(
                     "`{heading}` and its ends are at most {largest}, so they may be hours or fractions of a day"
                 );
-                return Err(Place::whole(&self.file.path)
-                    .error(problem, "write times such as 07:30, or give --depart-unit hours"));
+                return Err(Place::whole(&self.file.path).error(problem, DAYS_OR_HOURS));
             }
             notes.guess(format!("`{heading}` of {file} is read as hours after midnight, since its largest end is {largest} (--depart-unit)"));
         }
@@ -332,6 +369,13 @@ impl<'a> Departures<'a> {
             {
                 return Ok(DepartUnit::Clock);
             }
+            ..2.0 if self.numbers().any(|(it, _)| it.fract() != 0.0) => {
+                let problem = format!(
+                    "`{}` is at most {largest}, so it may be hours or fractions of a day",
+                    self.heading
+                );
+                return Err(place.error(problem, DAYS_OR_HOURS));
+            }
             ..=28.0 => (DepartUnit::Hours, "hours"),
             MOST_MINUTES.. => (DepartUnit::Seconds, "seconds"),
             _ => {
@@ -394,4 +438,12 @@ file_name(&self.file.path), spread / 1000, self.heading, self.largest_volume
             _ => 0,
         }
     }
+}
+
+/// Such as `12:00-1:00`, which would be a few hours on a clock of twelve.
+fn may_end_after_noon(text: &str, period: Period) -> bool {
+    let (start, length) = (Time::from(period.start), Time::from(period.length));
+    let end = start + length;
+    let is_spelt_out = text.contains(['a', 'A', 'p', 'P']) || text.contains(&(end / HOUR).to_string());
+    start < 13 * HOUR && end >= 25 * HOUR && length <= 18 * HOUR && !is_spelt_out
 }

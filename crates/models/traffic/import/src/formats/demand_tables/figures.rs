@@ -38,6 +38,8 @@ impl Axis {
     }
 }
 
+const MOST_TWINS: usize = 100;
+
 /// For a row that gives no time.
 pub const NO_LABEL: u32 = u32::MAX;
 
@@ -87,11 +89,20 @@ impl Figures {
         keys.chunk_by(PartialEq::eq).filter(|alike| alike.len() > 1).count()
     }
 
+    /// The lines of some sets of figures that nothing which was read tells apart.
+    pub fn some_twins(&self) -> Vec<Vec<u32>> {
+        let mut keys = Vec::from_iter(self.all.iter().map(|it| (it.kind, it.ends, it.line)));
+        keys.par_sort_unstable();
+        let sets = keys.chunk_by(|one, other| (one.0, one.1) == (other.0, other.1)).filter(|it| it.len() > 1);
+        sets.take(MOST_TWINS).map(|set| set.iter().take(MOST_TWINS).map(|it| it.2).collect()).collect()
+    }
+
     /// Takes out the figures that only add up others along one axis. Returns what was guessed.
     pub fn check_sums(&mut self, axis: usize, entries: &mut [Entry], claims: &[Claim]) -> Vec<String> {
         let counted = entries.iter().filter(|entry| entry.role != Role::Ignored).count();
         let may_be_a_sum = |claim: &Claim| match claim {
-            Claim::Total(choices) => !choices.is_empty(),
+            Claim::Total(choices) | Claim::Spanning { choices, .. } => !choices.is_empty(),
+            Claim::Overlaps(_) => true,
             Claim::Perhaps(choices) => counted > 2 || !choices.is_empty(),
             Claim::Unknown | Claim::Suspect => counted > 2,
             Claim::Settled => false,

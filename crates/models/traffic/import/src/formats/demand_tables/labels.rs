@@ -57,6 +57,12 @@ pub fn settle(
     let modes = &file.modes;
     let names = Vec::from_iter(entries.iter().map(|entry| modes.name(&entry.name)));
     let is_of_modes = subject == Subject::Mode;
+    let has_walkers = names.iter().any(|name| name.meaning() == Some(NoTraffic));
+    let has_drivers = names.iter().any(|name| name.has("drivers"));
+    // Among kinds of vehicles, a name of which no word is known may be any other kind, or their sum.
+    let has_vehicles = names.iter().any(|name| name.meaning().is_some());
+    let is_a_stranger =
+        |label: &str, name: &Name| has_vehicles && name.has_only_unknown_words() && !modes.defines(label);
     for (entry, name) in
         entries.iter_mut().zip(&names).filter(|(entry, _)| !entry.is_stated && !entry.name.is_empty())
     {
@@ -68,7 +74,11 @@ pub fn settle(
             Subject::Agent if sure.is_some() || modes.defines(label) || label.len() == 1 => {
                 modes.is_driven(label)
             }
-            Subject::Agent | Subject::Class if sure.is_none() => (!may_not_drive).then_some(true),
+            Subject::Agent | Subject::Class if sure.is_none() => {
+                (!may_not_drive && !is_a_stranger(label, name)).then_some(true)
+            }
+            // Nobody walks in a table of vehicles, so these may be the riders of buses.
+            Subject::Class if sure == Some(Buses) && has_walkers && !modes.defines(label) => None,
             Subject::Class => Some(sure != Some(NoTraffic)),
             _ if sure.is_some() => Some(!matches!(sure, Some(NoTraffic | Buses))),
             _ if modes.defines(label) => modes.is_driven(label),
@@ -93,7 +103,7 @@ pub fn settle(
                 Some(format!("cannot tell whether trips by the mode `{label}` are driven (--modes)"));
         } else if driven(label).is_none()
             && !modes.defines(label)
-            && (is_of_modes || name.has("riders"))
+            && (is_of_modes || name.has("riders") || has_drivers)
             && subject != Subject::ClassOfDriven
         {
             settle_riders(entry, name, &names);
@@ -176,14 +186,17 @@ pub fn doubt_years(entries: &mut [Entry]) {
             entry.role.vehicles().is_none_or(|it| it.period.as_ref().is_some_and(|it| it.len() > 6));
         numbers.find(|number| (1950..2200).contains(number)).filter(|_| !entry.is_stated && !is_timed)
     };
-    let Some(first) = BTreeSet::from_iter(entries.iter().filter_map(year)).pop_first() else { return };
+    let Some(first) = entries.iter().filter_map(year).min() else { return };
+    let undated = entries.iter().filter(|it| it.role.vehicles().is_some() && year(it).is_none());
+    let undated = BTreeSet::from_iter(undated.map(|it| words_of(&it.name).concat()));
     for entry in entries {
-        if let Some(other) = year(entry).filter(|&year| year != first) {
+        let Some(own) = year(entry) else { continue };
+        let has_a_base = undated.contains(&words_of(&entry.name).concat().replace(&own.to_string(), ""));
+        if has_a_base || own != first {
+            let base = if has_a_base { "a year that it does not name".into() } else { first.to_string() };
             entry.role = Role::Ignored;
-            entry.doubt = Some(format!(
-                "it has trips for {first} and for {other}, so `{}` must not be added",
-                entry.name
-            ));
+            entry.doubt =
+                Some(format!("it has trips for {base} and for {own}, so `{}` must not be added", entry.name));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Origin-destination tables, in any of their formats, for a network of any format.
 
+mod arrivals;
 mod columns;
 mod departures;
 mod figures;
@@ -27,7 +28,7 @@ use crate::od_table::OdTable;
 use crate::options::{Format, Options};
 use crate::problem::{Located, Place, Result};
 use crate::profile::Profile;
-use crate::reading::{Meaning, Statement, Vehicles, quoted};
+use crate::reading::{Headings, Meaning, Statement, Vehicles, quoted};
 use columns::Says;
 pub use inheriting::in_place_of;
 
@@ -96,6 +97,17 @@ impl DemandFile {
         trips
             .class(class)
             .ok_or_else(|| at.error(format!("`{name}` is one class too many"), "merge some classes"))
+    }
+
+    /// A matrix's name may add a period or a word such as `trips` to that of a class, as a heading may.
+    fn class_of_matrix(&self, name: &str) -> Option<String> {
+        let (modes, periods) = (&self.modes, &self.periods);
+        let short = Headings { modes, periods }.of_words(name, true).mode;
+        let is_whole = modes.defines(name) || !short.as_ref().is_some_and(|it| modes.gives_figures_to(it));
+        let name = if is_whole { name } else { short.as_ref()? };
+        let is_unlike_cars = matches!(modes.meaning(name), Some(Meaning::Trucks | Meaning::Pools(_)))
+            || (modes.defines(name) && modes.meaning(name) == Some(Meaning::SomeCars));
+        is_unlike_cars.then(|| name.into())
     }
 
     /// Its `[[table]]`, as a list beside the file would have it.
@@ -265,14 +277,13 @@ fn add(
     let period = given.unwrap_or(Period::MORNING);
     notes.mark_read(&file.path);
     trips.begin(file.profile_over(period, options)?, file.scale.unwrap_or(1.0), options);
-    let matrix = file.matrix.as_ref().or(options.matrix.as_ref()).filter(|name| {
-        file.is_omx() && matches!(file.modes.meaning(name), Some(Meaning::Trucks | Meaning::Pools(_)))
-    });
+    let matrix = file.matrix.as_ref().or(options.matrix.as_ref()).filter(|_| file.is_omx());
+    let matrix = matrix.and_then(|name| file.class_of_matrix(name));
     let class_name = file
         .class
         .as_ref()
         .or(file.implied_class.as_ref())
-        .or(matrix)
+        .or(matrix.as_ref())
         .map_or(file.modes.name_for_cars(), String::as_str);
     let class = file.class_named(class_name, trips, &Place::whole(&file.path))?;
     trips.set_class(class);

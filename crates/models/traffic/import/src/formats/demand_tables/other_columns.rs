@@ -1,29 +1,53 @@
 //! Columns that are not read, but whose values show that the rows must not be added up.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
 
 use super::columns::Says;
+use super::departures::Clock;
 use crate::formats::modes::Modes;
-use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day};
+use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day, split_date};
 use crate::reading::{Entry, Meaning, Name, Reading, Role, Vehicles, lists, names, words_of};
 
 /// So many different values are enough to tell what a column holds.
 const MOST_VALUES: usize = 40;
 
-/// The trips that have each value.
-pub struct OtherColumns(Vec<(usize, BTreeMap<String, f64>)>);
+/// What is known of the rows from the columns that were read.
+pub struct Rows {
+    /// The lines of some sets of rows that those do not tell apart. Single trips have no twins.
+    pub twins: Vec<Vec<u32>>,
+    /// They are single trips, and have no weights that would make one day of several.
+    pub may_span_days: bool,
+    pub clock: Clock,
+}
+
+struct Other {
+    at: usize,
+    /// The trips that have each value.
+    values: BTreeMap<String, f64>,
+    /// By row, a hash of its value, until the values are too many.
+    marks: Vec<u16>,
+}
+
+pub struct OtherColumns {
+    columns: Vec<Other>,
+    lines: Vec<u32>,
+}
 
 impl OtherColumns {
     pub fn of(table: &Table) -> Self {
-        Self(table.unread_columns().map(|at| (at, BTreeMap::new())).collect())
+        let other = |at| Other { at, values: BTreeMap::new(), marks: Vec::new() };
+        Self { columns: table.unread_columns().map(other).collect(), lines: Vec::new() }
     }
 
     pub fn look_at(&mut self, row: &Table, volume: f64) {
-        for (at, values) in &mut self.0 {
-            let Some(text) = row.id(Some(*at)).filter(|text| values.len() < MOST_VALUES || is_total(text))
-            else {
-                continue;
-            };
+        self.lines.extend((!self.columns.is_empty()).then(|| row.line() as u32));
+        for Other { at, values, marks } in &mut self.columns {
+            let (text, has_room) = (row.id(Some(*at)), values.len() < MOST_VALUES);
+            marks.extend(has_room.then(|| FxBuildHasher.hash_one(text) as u16));
+            let Some(text) = text.filter(|text| has_room || is_total(text)) else { continue };
             match values.get_mut(text) {
                 Some(trips) => *trips += volume,
                 None => _ = values.insert(text.into(), volume),
@@ -31,9 +55,16 @@ impl OtherColumns {
         }
     }
 
+    /// The columns that hold only numbers, and are no mere flags.
+    pub fn with_figures(&self) -> impl Iterator<Item = usize> {
+        let has_figures =
+            |other: &&Other| other.figures().is_some_and(|all| all.iter().any(|&it| it > 0.0 && it != 1.0));
+        self.columns.iter().filter(has_figures).map(|other| other.at)
+    }
+
     /// For a list whose rows would each be one trip.
     pub fn doubt_weights(&self, reading: &mut Reading, table: &Table) {
-        for (at, values) in &self.0 {
+        for Other { at, values, .. } in &self.columns {
             let figures =
                 Vec::from_iter(values.keys().filter_map(|it| it.replace(',', ".").parse::<f64>().ok()));
             let words = words_of(table.label(*at));
@@ -57,12 +88,12 @@ impl OtherColumns {
         let mut roles =
             reading.labels.iter().flat_map(|(_, labels)| labels).filter_map(|it| it.role.vehicles());
         let is_many = |value: &str| value.parse::<f64>().is_ok_and(|persons| persons > 1.0);
-        let has_parties = |(at, values): &(usize, BTreeMap<String, f64>)| {
+        let has_parties = |Other { at, values, .. }: &Other| {
             lists("party", table.heading(Some(*at))) && values.keys().any(|value| is_many(value))
         };
         let shares_cars = roles.any(|it| it.persons_per_vehicle > Some(1.0));
-        let Some(place) = self.0.iter().position(has_parties).filter(|_| shares_cars) else { return };
-        let (at, values) = self.0.remove(place);
+        let Some(place) = self.columns.iter().position(has_parties).filter(|_| shares_cars) else { return };
+        let Other { at, values, .. } = self.columns.remove(place);
         let label = |(value, &trips): (&String, &f64)| {
             let role = Vehicles { persons_per_vehicle: is_many(value).then_some(1.0), ..Vehicles::default() };
             Entry { total: Some(trips), ..Entry::new(value, Role::Vehicles(role), table.heading_place()) }
@@ -77,70 +108,214 @@ impl OtherColumns {
         reading.labels.push((entry.name.clone(), values.iter().map(label).collect()));
     }
 
-    /// `has_twins` says whether some rows are told apart by nothing that was read.
-    pub fn doubt(self, reading: &mut Reading, table: &Table, says: &Says, has_twins: bool, modes: &Modes) {
-        use Meaning::{Buses, Cars, LoneDrivers, MotorTraffic, NoTraffic, Trucks};
+    pub fn doubt(self, reading: &mut Reading, table: &Table, says: &Says, rows: &Rows, modes: &Modes) {
+        let mut labels = reading.labels.iter().flat_map(|(_, labels)| labels);
+        let has_riders = labels.any(|it| it.role == Role::NotDriven && names_riders(&modes.name(&it.name)));
+        let unexplained = self.unexplained_twins(table, &rows.twins);
+        for other in &self.columns {
+            let heading = table.heading(Some(other.at));
+            let finding = (other.completes_times(heading, rows.clock))
+                .or_else(|| other.gives_times(heading).filter(|_| !says.when))
+                .or_else(|| other.gives_modes(modes).filter(|_| !says.class))
+                .or_else(|| other.marks_riders(heading, modes).filter(|_| !has_riders))
+                .or_else(|| other.gives_cases(heading, rows))
+                .or_else(|| other.has_a_total().filter(|_| !rows.twins.is_empty()))
+                .or_else(|| other.tells_apart(heading, &unexplained));
+            let entry = &mut reading.columns[other.at];
+            let Some(Finding { what, role, left_out }) = finding.filter(|_| entry.doubt.is_none()) else {
+                continue;
+            };
+            entry.doubt = Some(format!("by the column `{}`, the rows {what}", entry.name));
+            (entry.role, entry.total) = (role, None);
+            let label = |(value, &trips): (&String, &f64)| {
+                let role =
+                    left_out.iter().find(|it| it.0 == *value).map_or(Role::VEHICLES, |it| it.1.clone());
+                Entry { total: Some(trips), ..Entry::new(value, role, table.heading_place()) }
+            };
+            if !left_out.is_empty() {
+                reading.labels.push((entry.name.clone(), other.values.iter().map(label).collect()));
+            }
+        }
+    }
+
+    /// The pairs of twins, as rows, that no column of known parts tells apart either.
+    fn unexplained_twins(&self, table: &Table, twins: &[Vec<u32>]) -> Vec<[usize; 2]> {
+        let parts =
+            Vec::from_iter(self.columns.iter().filter(|it| it.names_parts(table.heading(Some(it.at)))));
+        let row = |line: &u32| self.lines.partition_point(|it| it < line);
+        let pairs = twins.iter().flat_map(|set| {
+            (1..set.len())
+                .flat_map(move |at| set[..at].iter().map(move |earlier| [earlier, &set[at]].map(row)))
+        });
+        pairs.filter(|&pair| parts.iter().all(|part| part.differs_in(pair) == Some(false))).collect()
+    }
+}
+
+/// Why a column must be read, and what the draft makes of it and of some of its values.
+struct Finding {
+    what: &'static str,
+    role: Role,
+    left_out: Vec<(String, Role)>,
+}
+
+impl Finding {
+    fn of_key(what: &'static str, key: &str) -> Self {
+        Self { what, role: Role::Key(key.into()), left_out: Vec::new() }
+    }
+
+    fn leaving_out<'a>(
+        what: &'static str,
+        role: Role,
+        values: impl Iterator<Item = &'a String>,
+    ) -> Option<Self> {
+        let left_out = Vec::from_iter(values.map(|value| (value.clone(), role.clone())));
+        (!left_out.is_empty()).then_some(Self { what, role: Role::Ignored, left_out })
+    }
+}
+
+impl Other {
+    fn figures(&self) -> Option<Vec<f64>> {
+        self.values.keys().map(|it| it.replace(',', ".").parse().ok()).collect()
+    }
+
+    fn differs_in(&self, [one, other]: [usize; 2]) -> Option<bool> {
+        Some(self.marks.get(one)? != self.marks.get(other)?)
+    }
+
+    fn names_parts(&self, heading: &str) -> bool {
+        let is_known =
+            |value: &String| value.contains(char::is_alphabetic) && !Name::new(value).has_unknown_words();
+        has_word(heading, "parts of the trips") || self.values.keys().all(is_known)
+    }
+
+    /// The half of the day, or the minutes, beside the column of departures.
+    fn completes_times(&self, heading: &str, clock: Clock) -> Option<Finding> {
+        let halves = Vec::from_iter(self.values.keys().map(|it| it.to_lowercase().replace('.', "")));
+        let has_halves =
+            halves.iter().any(|it| it == "pm") && halves.iter().all(|it| it == "am" || it == "pm");
+        let is_of_departures = |word: &str| {
+            lists("minutes", word) || ["depart", "departure", "dep", "start", "time"].contains(&word)
+        };
+        let has_minutes = has_word(heading, "minutes")
+            && heading.split('_').all(is_of_departures)
+            && !["min", "mins", "minutes", "time_min", "time_minutes"].contains(&heading)
+            && self
+                .figures()
+                .is_some_and(|all| all.iter().all(|&it| it < 60.0) && all.iter().any(|&it| it > 0.0));
+        (has_halves && clock.may_have_twelve_hours || has_minutes && clock.has_whole_hours).then_some(Finding {
+            what: "leave at other times than their departures say. Write each whole time in one cell, as in 5:30 PM",
+            role: Role::Ignored,
+            left_out: Vec::new(),
+        })
+    }
+
+    fn gives_times(&self, heading: &str) -> Option<Finding> {
         let is_a_span = |text: &String| {
             ["am", "pm"].contains(&text.to_lowercase().as_str())
                 || (text.len() > 5 && parse_span(text).is_some())
         };
         let is_a_moment = |text: &String| text.contains(':') && parse_time_of_day(text).is_some();
-        for (at, values) in self.0.into_iter().filter(|(_, values)| values.len() > 1) {
-            let (heading, entry) = (table.heading(Some(at)), &mut reading.columns[at]);
-            let may_be_times =
-                !says.when && !["travel", "duration"].iter().any(|part| heading.contains(part));
-            let names =
-                Vec::from_iter(values.keys().filter(|value| value.len() > 1).map(|value| modes.name(value)));
-            let has = |meanings: &[Meaning]| {
-                names.iter().any(|name| name.meaning().is_some_and(|it| meanings.contains(&it)))
-            };
-            let has_riders = names.iter().any(|name| name.has("riders or cars") || name.has("persons"));
-            let has_modes = names.iter().any(|name| name.has("shared by persons"))
-                || has(&[Cars, LoneDrivers, MotorTraffic])
-                    && (has(&[NoTraffic, Buses, Trucks]) || has_riders);
-            let is_a_year = |value: &String| value.parse().is_ok_and(|year| (1950..2200).contains(&year));
-            let names_cases = |word: &str| match has_twins {
-                true => {
-                    lists("cases", word) || lists("cases of one pair", word) || values.keys().all(is_a_year)
-                }
-                false => lists("cases", word) && word != "year",
-            };
-            // Known purposes and incomes may well be split 50, 30 and 20%.
-            let all: f64 = values.values().sum();
-            let is_a_total = |value: &str| {
-                let (name, is_half) = (Name::new(value), (2.0 * values[value] - all).abs() <= 0.002 * all);
-                let is_odd = name.has_unknown_words() && values.len() > 2 && value.parse::<f64>().is_err();
-                name.is_a_total() || lists("whole day", value) || (is_half && is_odd)
-            };
-            let mut leave_out = |is_left_out: &dyn Fn(&str) -> bool| {
-                let label = |(value, &trips): (&String, &f64)| Entry {
-                    total: Some(trips),
-                    ..Entry::new(
-                        value,
-                        if is_left_out(value) { Role::Ignored } else { Role::VEHICLES },
-                        table.heading_place(),
-                    )
-                };
-                reading.labels.push((entry.name.clone(), values.iter().map(label).collect()));
-                Role::Ignored
-            };
-            let (what, role) = if may_be_times && values.keys().any(is_a_span) {
-                ("times", Role::Key("period".into()))
-            } else if may_be_times && values.keys().any(is_a_moment) {
-                ("times", Role::Key("depart".into()))
-            } else if !says.class && has_modes {
-                ("modes", Role::Key("mode".into()))
-            } else if lists("cases", heading) || heading.split('_').any(names_cases) {
-                ("cases", leave_out(&|value| values.keys().next().is_some_and(|first| first != value)))
-            } else if has_twins && values.keys().any(|value| is_a_total(value)) {
-                ("parts, and for their total", leave_out(&is_a_total))
-            } else {
-                continue;
-            };
-            entry.doubt = Some(format!("by the column `{}`, the rows are for different {what}", entry.name));
-            (entry.role, entry.total) = (role, None);
-        }
+        let is_an_hour = |figure: &f64| figure.fract() == 0.0 && (0.0..=28.0).contains(figure);
+        let has_hours = heading.split('_').any(|word| names("hours").contains(&word))
+            && !has_word(heading, "parts of the trips")
+            && self.figures().is_some_and(|all| all.iter().all(is_an_hour));
+        let key = match () {
+            () if self.values.len() < 2
+                || ["travel", "duration"].iter().any(|part| heading.contains(part)) =>
+            {
+                return None;
+            }
+            () if self.values.keys().any(is_a_span) => "period",
+            () if has_hours || self.values.keys().any(is_a_moment) => "depart",
+            () => return None,
+        };
+        Some(Finding::of_key("are for different times", key))
     }
+
+    fn gives_modes(&self, modes: &Modes) -> Option<Finding> {
+        use Meaning::{Buses, Cars, LoneDrivers, MotorTraffic, NoTraffic, Trucks};
+        let names =
+            Vec::from_iter(self.values.keys().filter(|value| value.len() > 1).map(|value| modes.name(value)));
+        let has = |meanings: &[Meaning]| {
+            names.iter().any(|name| name.meaning().is_some_and(|it| meanings.contains(&it)))
+        };
+        let has_riders = names.iter().any(|name| name.has("riders or cars") || name.has("persons"));
+        let has_modes = names.iter().any(|name| name.has("shared by persons"))
+            || has(&[Cars, LoneDrivers, MotorTraffic]) && (has(&[NoTraffic, Buses, Trucks]) || has_riders);
+        (has_modes && self.values.len() > 1).then(|| Finding::of_key("are for different modes", "mode"))
+    }
+
+    /// By their labels, or by a flag such as `is_driver`.
+    fn marks_riders(&self, heading: &str, modes: &Modes) -> Option<Finding> {
+        let has_drivers = self.values.keys().any(|value| modes.name(value).has("drivers"));
+        let is_flagged = self.values.len() == 2 && self.values.keys().all(|value| lists("flags", value));
+        let subject = heading.trim_start_matches("is_").trim_end_matches("_flag");
+        let is_a_rider = |value: &&String| {
+            let denies = ["0", "n", "no", "f", "false"].contains(&value.to_lowercase().as_str());
+            match subject {
+                "driver" if is_flagged => denies,
+                "passenger" if is_flagged => !denies,
+                _ => has_drivers && names_riders(&modes.name(value)),
+            }
+        };
+        Finding::leaving_out(
+            "are of drivers and of their passengers",
+            Role::NotDriven,
+            self.values.keys().filter(is_a_rider),
+        )
+    }
+
+    fn gives_cases(&self, heading: &str, rows: &Rows) -> Option<Finding> {
+        let is_a_year = |value: &String| value.parse().is_ok_and(|year| (1950..2200).contains(&year));
+        let is_a_date =
+            |value: &String| value.len() >= 6 && split_date(&format!("{value} ")) == (Some(value), "");
+        let has_dates = self.values.keys().all(is_a_date);
+        let has_days =
+            has_dates || has_word(heading, "days") && !lists("period", heading) && !heading.contains("birth");
+        let has_cases = match rows.twins.is_empty() {
+            true => {
+                heading.split('_').any(|word| lists("cases", word) && word != "year")
+                    || rows.may_span_days && has_days
+            }
+            false => {
+                has_word(heading, "cases")
+                    || has_word(heading, "cases of one pair")
+                    || has_dates
+                    || self.values.keys().all(is_a_year)
+            }
+        };
+        let others = self.values.keys().skip(1).filter(|_| has_cases || lists("cases", heading));
+        Finding::leaving_out("are for different cases", Role::Ignored, others)
+    }
+
+    fn has_a_total(&self) -> Option<Finding> {
+        // Known purposes and incomes may well be split 50, 30 and 20%.
+        let all: f64 = self.values.values().sum();
+        let is_a_total = |&(value, trips): &(&String, &f64)| {
+            let (name, is_half) = (Name::new(value), (2.0 * trips - all).abs() <= 0.002 * all);
+            let is_odd = name.has_unknown_words() && self.values.len() > 2 && value.parse::<f64>().is_err();
+            self.values.len() > 1 && (name.is_a_total() || lists("whole day", value) || (is_half && is_odd))
+        };
+        let totals = self.values.iter().filter(is_a_total).map(|it| it.0);
+        Finding::leaving_out("are for different parts, and for their total", Role::Ignored, totals)
+    }
+
+    fn tells_apart(&self, heading: &str, twins: &[[usize; 2]]) -> Option<Finding> {
+        let is_a_measure =
+            self.figures().is_some() && heading.rsplit('_').next().is_some_and(|it| lists("measures", it));
+        let has_labels = self.values.len() < MOST_VALUES && !is_a_measure;
+        let tells_apart = has_labels && twins.iter().any(|&pair| self.differs_in(pair) == Some(true));
+        let what = "of one pair of zones differ, and nothing says which of them to add up";
+        Finding::leaving_out(what, Role::Ignored, self.values.keys().skip(1).filter(|_| tells_apart))
+    }
+}
+
+fn has_word(heading: &str, list: &str) -> bool {
+    heading.split('_').any(|word| lists(list, word))
+}
+
+fn names_riders(name: &Name) -> bool {
+    name.has("riders") || name.has("riders or cars")
 }
 
 fn may_weigh(word: &str) -> bool {

@@ -6,7 +6,7 @@ use crate::formats::table::Table;
 use crate::options::Options;
 use crate::problem::Result;
 use crate::reading::{
-    Entry, Headings, Meaning, Name, Role, Sense, Title, Vehicles, lists, names, position_of,
+    Entry, Headings, Meaning, Name, Role, Sense, Title, Vehicles, lists, names, position_of, words_of,
 };
 
 /// A column with figures.
@@ -48,12 +48,10 @@ pub fn find(
         Vec::from_iter(unstated.into_iter().map(volume)),
     );
     if lists_trips {
-        // ActivitySim's `trip_count` is that of the tour.
-        let named =
-            ["volume", "trips"].map(|name| others.iter().position(|it| table.heading(Some(it.at)) == name));
-        others = Vec::from_iter(
-            named.into_iter().flatten().next().filter(|_| stated.is_empty()).map(|at| others.swap_remove(at)),
-        );
+        // With no plain volume, a row is taken for one trip, and any column that may say otherwise is asked about.
+        let has_a_volume = stated.is_empty()
+            && others.iter().any(|it| lists("volume beside an id", table.heading(Some(it.at))));
+        others.retain(|it| has_a_volume && !lists("of a tour", table.heading(Some(it.at))));
     }
 
     let is_listed = |it: &Volume| {
@@ -104,7 +102,7 @@ pub fn find(
         doubt_modes(&sure, &stated, entries, table, file);
     }
 
-    // Beside one volume, other columns are listed as not used.
+    // Beside one volume, other columns are listed as not used, unless their headings speak of trips.
     let has_a_volume = has_a_volume || sure.iter().any(is_bare);
     let is_wide = file.column.is_none()
         && (!has_a_volume
@@ -113,7 +111,8 @@ pub fn find(
     for Volume { at, title, is_tentative } in &mut rest {
         let (entry, name) = (&mut entries[*at], table.label(*at));
         entry.doubt = match title.sense {
-            _ if !is_wide || !listed.is_empty() => None,
+            _ if !listed.is_empty() || file.column.is_some() => None,
+            _ if !is_wide && !speaks_of_trips(name) => None,
             Sense::Unclear(what) => Some(format!("cannot tell whether `{name}` {what}")),
             Sense::Unknown if sure.is_empty() && stated.is_empty() => {
                 Some(format!("there is no column volume, and nothing says whether `{name}` counts trips"))
@@ -122,7 +121,7 @@ pub fn find(
             Sense::Trips | Sense::Measure => None,
         };
         entry.role = match title.mode.as_ref().and_then(|mode| file.modes.meaning(mode)) {
-            _ if entry.doubt.is_none() => Role::Ignored,
+            _ if entry.doubt.is_none() || !is_wide => Role::Ignored,
             Some(Meaning::NoTraffic) => Role::NotDriven,
             _ => role(title, file),
         };
@@ -134,9 +133,25 @@ pub fn find(
             table.take_unit_for_a_remark(*at);
         }
     }
-    let mut all = Vec::from_iter(stated.into_iter().chain(sure).chain(rest.into_iter().filter(|_| is_wide)));
+    rest.retain(|it| is_wide || entries[it.at].doubt.is_some());
+    let mut all = Vec::from_iter(stated.into_iter().chain(sure).chain(rest));
     all.sort_by_key(|volume| volume.at);
     Ok(all)
+}
+
+/// Such as `visitor_trips`, `airport taxis` or `n`.
+pub fn speaks_of_trips(label: &str) -> bool {
+    let is_driven = Name::new(label)
+        .likely_meaning()
+        .is_some_and(|it| !matches!(it, Meaning::NoTraffic | Meaning::Buses));
+    let words = words_of(label);
+    let is_a_count = |word: &String| {
+        lists("may count", word) || ["trips", "volume", "flow", "demand"].contains(&word.as_str())
+    };
+    let is_a_flag = words.first().is_some_and(|word| ["is", "has"].contains(&word.as_str()));
+    (is_driven || words.iter().any(is_a_count))
+        && !is_a_flag
+        && !words.iter().any(|word| lists("persons", word))
 }
 
 /// A lone `Total` is not the volume if, in the first row, it is the sum of columns that may not all be driven.
@@ -157,7 +172,7 @@ fn adds_up_unknown_columns(sure: &[Volume], rest: &[Volume], table: &Table) -> b
 }
 
 /// `total_auto` is of the class `auto`.
-fn role(title: &Title, file: &DemandFile) -> Role {
+pub fn role(title: &Title, file: &DemandFile) -> Role {
     let class = title.mode.as_ref().map(|mode| {
         let short = Vec::from_iter(mode.split('_').filter(|word| *word != "total")).join("_");
         file.class_for_mode(if short.is_empty() { mode } else { &short })

@@ -1,7 +1,7 @@
 //! A link's allowed uses and tolls, and how other tables change those and its figures through the day.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use tidewarp_traffic::rules::{Class, Classes, Hours};
 
@@ -12,7 +12,7 @@ use crate::formats::modes::{Fit, Modes};
 use crate::formats::table::{Column, Price, Table};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Result};
-use crate::reading::Meaning;
+use crate::reading::{Meaning, words_of};
 
 /// The toll for every class, and those for single modes, which DTALite heads `toll_truck`.
 #[derive(Clone, Default, PartialEq)]
@@ -38,8 +38,11 @@ impl TollColumns {
             } else {
                 is_numbered
             };
-            (fits && (modes.defines(mode) || modes.sure_meaning(mode).is_some() && !mode.contains('_')))
-                .then(|| (mode.to_owned(), at))
+            (fits
+                && (modes.defines(mode)
+                    || modes.sure_meaning(mode).is_some()
+                    || is_for_one_class(mode, modes)))
+            .then(|| (mode.to_owned(), at))
         };
         let by_mode = Vec::from_iter(table.headings().enumerate().filter_map(mode));
         let by_mode = by_mode.into_iter().map(|(mode, at)| (mode, table.take(at))).collect();
@@ -56,6 +59,11 @@ impl TollColumns {
             self.1.iter().filter_map(|(mode, at)| price(*at).map(|it| Some((mode.clone(), it?))).transpose());
         Ok(Tolls { for_all: price(self.0)?, by_mode: by_mode.collect::<Result<_>>()? })
     }
+}
+
+/// Such as `heavy_truck` or `car_cash`. With no definition, it is only for the class of that very name.
+fn is_for_one_class(mode: &str, modes: &Modes) -> bool {
+    mode.contains('_') && !modes.defines(mode) && modes.meaning(mode).is_some()
 }
 
 impl Tolls {
@@ -123,10 +131,28 @@ impl<'a> LinkRules<'a> {
                 // Whoever may use a lane for two may be more, but a price for two is for two.
                 let is_larger =
                     mode.ends_with('2') && self.uses.modes.meaning(&class.name) == Some(Meaning::Pools(3));
-                let fit = self.uses.modes.fit(mode, class).filter(|&fit| fit != Fit::Part || !is_larger);
+                let fit = match self.uses.modes.fit(mode, class) {
+                    _ if words_of(mode).concat() == words_of(&class.name).concat() => Some(Fit::Name),
+                    own @ Some(Fit::Name | Fit::Synonym) => own,
+                    _ if is_for_one_class(mode, &self.uses.modes) || self.uses.is_of_some_vehicles(mode) => {
+                        None
+                    }
+                    fit => fit.filter(|&fit| fit != Fit::Part || !is_larger),
+                };
                 fits.push((mode.into(), class.name.clone(), fit));
                 fit
             })
+    }
+
+    /// Once every link has had its prices.
+    pub fn note_unused_tolls(&self, notes: &mut Notes) {
+        let fits = self.fits.borrow();
+        let is_unused = |mode: &&String| {
+            is_for_one_class(mode, &self.uses.modes) && fits.iter().all(|it| it.0 != **mode || it.2.is_none())
+        };
+        for mode in BTreeSet::from_iter(fits.iter().map(|it| &it.0).filter(is_unused)) {
+            notes.unused(format!("the tolls for `{mode}`, since no class of the trips has that name"));
+        }
     }
 
     /// `periods` are the numbers and hours of the settings' periods.

@@ -91,6 +91,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     }
     segments::read(folder, &mut links, (&uses, &calendar, &units), roads, notes)?;
     links::add(&links, &units, &rules, roads, notes)?;
+    rules.note_unused_tolls(notes);
     roads.sort();
     settings.add_events(&periods, roads, notes)?;
     if let Some(table) = open_table(folder, "movement", &["ib_link_id"], notes)? {

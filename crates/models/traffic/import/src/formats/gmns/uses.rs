@@ -296,7 +296,7 @@ impl Uses {
     }
 
     /// Such as `authorized cars`: a word that is not understood may leave out any of them.
-    fn is_of_some_vehicles(&self, name: &str) -> bool {
+    pub fn is_of_some_vehicles(&self, name: &str) -> bool {
         let is_general = matches!(self.modes.meaning(name), Some(Meaning::MotorTraffic | Meaning::Cars));
         let mut harmless = vec!["plain", "totals", "joiners", "for any car"];
         if !is_general {
@@ -309,7 +309,9 @@ impl Uses {
             harmless.push("paying");
         }
         let name_is_plain = Name::new(name).has_only(&harmless) || name.len() == 1;
-        !(self.modes.defines(name) || self.groups.contains_key(name) || name_is_plain)
+        // A definition says what a name of no meaning stands for, but does not make all cars of `car_permit`.
+        let is_explained = self.modes.defines(name) && Name::new(name).likely_meaning().is_none();
+        !(is_explained || self.groups.contains_key(name) || name_is_plain)
     }
 
     fn admits(&self, name: &str, class: &Class) -> bool {

@@ -1,9 +1,9 @@
 //! The modes that MATSim drives on the roads, and the classes that their vehicles become.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
-use tidewarp_traffic::rules::{Class, ClassId, Classes};
+use tidewarp_traffic::rules::{Class, ClassId, Classes, VehicleKind};
 
 use super::config::Config;
 use super::plans::{Plan, PlannedLeg};
@@ -22,6 +22,8 @@ pub struct Fleet {
     pub modes: Vec<String>,
     /// Those that have trips, each with its mode.
     pub classes: Vec<(Class, String)>,
+    /// Beside those, the types of vehicle that each stands for.
+    merged: Vec<BTreeSet<String>>,
     pub drivers: Drivers,
     types: HashMap<String, VehicleType>,
     /// The type of each vehicle, unless there is one type for each mode.
@@ -81,7 +83,7 @@ impl Fleet {
         Ok(())
     }
 
-    /// A mode's vehicles of one size are a class.
+    /// A mode's vehicles of one size and kind are a class.
     pub fn class_of(&mut self, plan: &Plan, leg: &PlannedLeg) -> Result<ClassId> {
         let (mode, name) = (&leg.mode, self.type_of(plan, leg)?.clone());
         *self.drivers.entry((mode.clone(), plan.subpopulation.clone())).or_default() += 1;
@@ -89,7 +91,16 @@ impl Fleet {
             own.is_driven = true;
             own.size
         });
-        if let Some(class) = self.classes.iter().position(|(class, own)| own == mode && class.size == size) {
+        let is_known =
+            |(types, (_, own)): (&BTreeSet<String>, &(Class, String))| own == mode && types.contains(&name);
+        if let Some(class) = self.merged.iter().zip(&self.classes).position(is_known) {
+            return Ok(class as ClassId);
+        }
+        let kind = Class::named(&name).kind;
+        let is_alike =
+            |(class, own): &(Class, String)| own == mode && (class.size, class.kind) == (size, kind);
+        if let Some(class) = self.classes.iter().position(is_alike) {
+            self.merged[class].insert(name);
             return Ok(class as ClassId);
         }
         if !Class::SIZES.contains(&size) || self.classes.len() == Classes::MOST {
@@ -99,9 +110,10 @@ impl Fleet {
                 leg.error(format!("this leg's type of vehicle, `{name}`, has the size of {size} cars"), fix)
             );
         }
+        self.merged.push([name.clone()].into());
         let is_taken = self.classes.iter().any(|(class, _)| class.name == name);
         let class = Class::named(&if is_taken { format!("{mode}-{name}") } else { name });
-        self.classes.push((Class { size, ..class }, mode.clone()));
+        self.classes.push((Class { size, kind, ..class }, mode.clone()));
         Ok(self.classes.len() as ClassId - 1)
     }
 
@@ -119,11 +131,30 @@ impl Fleet {
         ids.into_iter().flatten().chain(types.get(mode)).next().ok_or_else(unknown)
     }
 
+    /// A class of several types is named for its mode, so that no rule for one of them falls on all.
+    fn name_merged_classes(&mut self, notes: &mut Notes) {
+        for (at, types) in self.merged.iter().enumerate().filter(|(_, types)| types.len() > 1) {
+            let (Class { size, kind, .. }, mode) = self.classes[at].clone();
+            let sort = match kind {
+                _ if kind == Class::named(&mode).kind => "",
+                VehicleKind::Truck => "-truck",
+                VehicleKind::Bus => "-bus",
+                VehicleKind::Car => "-car",
+            };
+            let has_siblings = self.classes.iter().filter(|(_, own)| *own == mode).count() > 1;
+            let name = if has_siblings { format!("{mode}{sort}-{size}") } else { format!("{mode}{sort}") };
+            let some = Vec::from_iter(types.iter().take(8).map(String::as_str)).join("`, `");
+            notes.unused(format!("the difference between {} types of vehicle of one size (`{some}`), which are all the class {name}", types.len()));
+            self.classes[at].0 = Class { size, kind, ..Class::named(&name) };
+        }
+    }
+
     /// Puts the classes in the order of their names, so that the order of persons does not matter. Gives each its new number.
     pub fn finish(&mut self, notes: &mut Notes) -> Vec<ClassId> {
         if self.types.values().any(|own| own.is_driven && own.is_limited) {
             notes.unused("the top speeds and flow efficiencies of vehicles");
         }
+        self.name_merged_classes(notes);
         let rank = |(class, _): &(Class, _)| {
             self.classes.iter().filter(|(other, _)| other.name < class.name).count() as ClassId
         };

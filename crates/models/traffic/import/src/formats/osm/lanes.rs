@@ -14,10 +14,11 @@ pub struct Lanes<'a> {
 }
 
 impl Lanes<'_> {
-    /// `None` unless the tags say. It is zero only if a list of the lanes shuts every one.
+    /// `None` unless the tags say. It is zero only if a list of the lanes shuts every one, or a count gives every one to buses.
     pub fn general(&self, side: usize) -> Option<f64> {
         let all = self.count(&format!("lanes:{}", SIDES[side])).or_else(|| self.shared_out(side));
-        let unreserved = all.map(|all| (all - self.reserved(side)).max(1.0));
+        let least = if self.counts_only_buses(side) { 0.0 } else { 1.0 };
+        let unreserved = all.map(|all| (all - self.reserved(side)).max(least));
         // A list may have lanes for bicycles, which no count has.
         [self.open_in_lists(side), unreserved].into_iter().flatten().reduce(f64::min)
     }
@@ -27,6 +28,19 @@ impl Lanes<'_> {
         let lists = MODES.iter().chain(&BUSES).chain(&["hov"]).map(|mode| format!("{mode}:lanes"));
         let sides = ["busway:left", "busway:right"].map(|key| self.tag(key) == Some("lane"));
         self.is_two_way() && (sides[0] != sides[1] || lists.into_iter().any(|key| self.tag(&key).is_some()))
+    }
+
+    /// Only counts that are stated for this direction show it. `busway=lane` is often given beside the other lanes' count.
+    fn counts_only_buses(&self, side: usize) -> bool {
+        let stated = |key: &str| {
+            let is_the_only_way = self.runs[side] && !self.runs[1 - side] && self.contraflow(1 - side) == 0.0;
+            self.count(&format!("{key}:{}", SIDES[side]))
+                .or_else(|| self.count(key).filter(|_| is_the_only_way))
+        };
+        let buses = BUSES.iter().find_map(|mode| stated(&format!("lanes:{mode}")));
+        let by_difference =
+            || Some(self.count("lanes")? - self.count(&format!("lanes:{}", SIDES[1 - side]))?);
+        buses.is_some() && buses == stated("lanes").or_else(by_difference)
     }
 
     fn is_two_way(&self) -> bool {

@@ -56,9 +56,8 @@ impl Charges {
             let is_for_some = limits().next().is_some();
             let says_when_or_where = limits()
                 .any(|(key, _)| key.split(':').any(|part| part == "conditional" || SIDES.contains(&part)));
-            let faced = SIDES
-                .iter()
-                .position(|side| tags.contains_key("barrier") && tags.get("direction") == Some(side));
+            let is_a_point = tags.contains_key("barrier") || tags.get("highway") == Some(&"toll_gantry");
+            let faced = SIDES.iter().position(|side| is_a_point && tags.get("direction") == Some(side));
             for side in (0..2).filter(|&side| faced.is_none_or(|faced| faced == side)) {
                 for (id, class) in (0..).zip(classes) {
                     let modes = modes_of(class, tags);

@@ -104,6 +104,22 @@ impl Rows {
         let Some((line, separator)) = best.filter(|best| fit(best).0).or_else(spaced).or(best) else {
             return Err(input.error("the file is empty", "export or copy it again"));
         };
+        let chosen = split(&lines[line], separator);
+        let is_a_number = |field: &Heading| field.label.parse::<f64>().is_ok();
+        let heads_rows = |&above: &usize| {
+            let (fields, row) = (split(&lines[above], separator), next_row(&lines[above..line], separator));
+            let is_repeated =
+                |own: &&Heading| !own.name.is_empty() && chosen.iter().any(|it| it.name == own.name);
+            key_in(&fields).is_some()
+                && fields.iter().filter(is_repeated).count() > 1
+                && row.iter().any(is_a_number)
+        };
+        if let Some(above) = (0..line).find(heads_rows) {
+            let problem =
+                format!("there is one heading here, and another with more columns on line {}", line + 1);
+            return Err(Place::line(source.path(), above as u64 + 1)
+                .error(problem, "give all the rows one heading, with the same columns"));
+        }
         let end = line + lines_of_row(&lines[line..], separator);
         let ((headings, lacks_corner), below) = (headings_of(&lines[line..], separator), &lines[end..]);
         if headings.len() > MOST_COLUMNS {

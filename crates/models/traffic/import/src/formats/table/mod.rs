@@ -26,7 +26,7 @@ use numbers::{Evidence, Number};
 pub use parquet_text::ParquetText;
 pub use remainder::{Remainders, unused_columns};
 pub use stated_units::{Price, Term};
-pub use times::{parse_span, parse_time_of_day};
+pub use times::{parse_span, parse_time_of_day, split_date};
 pub use totals::Sum;
 
 pub struct Table {
@@ -217,6 +217,17 @@ impl Table {
         }
         errors.finish()?;
         self.account_for_the_rest()
+    }
+
+    /// Some cells of the first rows, from a second reading. A pipe has none.
+    pub fn first_rows<const N: usize>(&self, columns: [Column; N], most: usize) -> Vec<[String; N]> {
+        let rows = self.source.can_be_read_again().then(|| Rows::open(&self.source, self.keys).ok());
+        let Some(mut rows) = rows.flatten() else { return Vec::new() };
+        let next = || {
+            let cells = |rows: &Rows| columns.map(|at| at.map_or("", |at| rows.field(at)).to_owned());
+            rows.advance().ok()?.then(|| cells(&rows))
+        };
+        std::iter::from_fn(next).take(most).collect()
     }
 
     /// Those that may matter, and that no reader has asked for.

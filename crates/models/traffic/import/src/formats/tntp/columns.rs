@@ -33,11 +33,15 @@ impl Columns {
                 );
             }
         }
-        if names.iter().take(FIXED).any(|name| counts_lanes(name)) {
+        if let Some(name) = names.iter().take(FIXED).find(|name| counts_lanes(name) || *name == "toll") {
             let fix = "move it after tail, head, capacity, length, time, B, power and speed";
-            return Err(
-                place.error("the column of lanes is among the first eight, whose meaning is fixed", fix)
-            );
+            return Err(place.error(
+                format!(
+                    "the column of {} is among the first eight, whose meaning is fixed",
+                    if name == "toll" { "tolls" } else { "lanes" }
+                ),
+                fix,
+            ));
         }
         Ok(Self(names.split_off(FIXED.min(count))))
     }

@@ -6,24 +6,30 @@ mod expansion;
 mod listing;
 mod loading;
 mod roles;
+mod single_trips;
 
 use rustc_hash::FxHashMap;
 
 use super::DemandFile;
-use super::departures::Departures;
+use super::arrivals;
+use super::departures::{Clock, Departures};
 use super::figures::{Axis, Figures, NO_LABEL};
 use super::labels::{Counted, Subject};
 use super::other_columns::OtherColumns;
 use super::volumes::{self, Volume};
 use crate::formats::table::{Column, Table};
-use crate::notes::{Kind, Notes};
+use crate::notes::{Kind, Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::Result;
-use crate::reading::{Entry, Reading, Role, lists, names};
+use crate::reading::{Entry, Reading, Role, lists, names, words_of};
 use companions::Companions;
 use expansion::Expansion;
 use listing::Listing;
+use single_trips::Identities;
+
+/// A table with so many rows, and a volume of 1 in each, is a list of trips.
+const LEAST_ROWS_OF_ONES: usize = 8;
 
 pub struct Survey<'a> {
     file: &'a DemandFile,
@@ -40,8 +46,11 @@ pub struct Survey<'a> {
     companions: Companions,
     /// Only a list of trips with ids has one.
     listing: Option<Listing>,
+    identities: Option<Identities>,
     counted: Counted,
     pub lists_trips: bool,
+    /// Whether a column of trips has a figure other than 1.
+    has_volumes: bool,
     pub figures: Figures,
 }
 
@@ -103,13 +112,29 @@ impl<'a> Survey<'a> {
         if lists_trips {
             departures.expect_single_trips();
         }
+        if let Some((start, end)) = departures.column.zip(departures.end) {
+            let volume = volumes.iter().find(|it| !it.is_tentative).map(|it| it.at);
+            let rows = arrivals::Rows { are_listed: lists_trips, volume, are_weighted: weight.is_some() };
+            let (label, name) = (table.label(end), file_name(&file.path));
+            if arrivals::are_in(table, [start, end], rows) {
+                notes.remark(format!(
+                    "`{label}` of {name} is passed over, as the time at which a trip arrives"
+                ));
+                departures.end = None;
+            } else if lists_trips && volume.is_none() {
+                notes.guess(format!("the trips of each row of {name} leave until its `{label}`, since those times are round (state it as \"ignored\" in demand.toml)"));
+            }
+        }
         if let Some(at) = weight {
             volumes.push(Volume { at, title: Default::default(), is_tentative: false });
         }
+        let counts_vehicles = |&Volume { at, .. }: &Volume| {
+            lists("count of vehicles", table.heading(Some(at)))
+                || words_of(table.label(at)).iter().skip(1).any(|word| lists("count of vehicles", word))
+                    && lists("volume", table.heading(Some(at)))
+        };
         let counted = match () {
-            () if volumes.iter().any(|it| lists("count of vehicles", table.heading(Some(it.at)))) => {
-                Counted::Vehicles
-            }
+            () if volumes.iter().any(counts_vehicles) => Counted::Vehicles,
             () if table.heading(mode).starts_with("trip_mode") => Counted::Persons,
             () if table.headings().any(|it| it.split('_').any(|word| word == "person")) => {
                 Counted::PerhapsPersons
@@ -121,6 +146,7 @@ impl<'a> Survey<'a> {
         let is_multiplied = !lacks_volumes || is_scaled || is_weighted;
         let companions = Companions::beside(&file.path, table, is_multiplied, notes)?;
         let listing = trip.filter(|_| lists_trips).map(|trip| Listing::new(table, trip, ends));
+        let identities = (lists_trips && !companions.exist).then(|| Identities::of(table)).flatten();
         let keys = [
             ("sample_rate", sample_rate),
             ("origin", ends[0]),
@@ -145,8 +171,10 @@ impl<'a> Survey<'a> {
             expansion,
             companions,
             listing,
+            identities,
             counted,
             lists_trips,
+            has_volumes: false,
             figures: Figures::default(),
         })
     }
@@ -200,6 +228,7 @@ impl<'a> Survey<'a> {
                     }
                     None => return Err(row.empty(Some(at))),
                 };
+                self.has_volumes |= !is_tentative && self.weight.is_none() && figure != 1.0 && figure != 0.0;
                 volume = if is_tentative { volume } else { figure.max(volume) };
                 own.extend((figure > 0.0).then_some((at as u32, figure)));
             }
@@ -208,6 +237,7 @@ impl<'a> Survey<'a> {
                 if let Some(listing) = &mut self.listing {
                     listing.add(row, self.companions.party(row)?);
                 }
+                self.identities.iter_mut().for_each(|identities| identities.add(row));
                 volume *= factor;
                 // In a list of trips, a weight is a survey's.
                 self.expansion
@@ -263,6 +293,20 @@ impl<'a> Survey<'a> {
         self.volumes.iter().all(|volume| volume.is_tentative)
             && !self.expansion.is_given()
             && !self.companions.has_rates()
+    }
+
+    /// Whether each row is one trip, or one of a sample, so that no row can be the total or the repeat of others.
+    pub fn has_a_row_for_each_trip(&self) -> bool {
+        let is_a_list_of_ones = self.volumes.len() == 1 && self.figures.all.len() >= LEAST_ROWS_OF_ONES;
+        !self.has_volumes && (self.lists_trips || is_a_list_of_ones)
+    }
+
+    pub fn is_weighted(&self) -> bool {
+        self.weight.is_some()
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.departures.clock()
     }
 
     /// The last axis is that of the columns.

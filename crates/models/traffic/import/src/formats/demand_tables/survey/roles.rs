@@ -8,6 +8,9 @@ use crate::formats::table::Table;
 use crate::problem::{Place, Result};
 use crate::reading::{Entry, Hours, Reading, Role, Scope, claims};
 
+/// Each label is compared with every other.
+const MOST_LABELS: usize = 256;
+
 impl Survey<'_> {
     fn entries_of<'s>(&'s self, names: &'s [u32]) -> impl DoubleEndedIterator<Item = &'s Entry> + Clone {
         names.iter().enumerate().filter_map(|(axis, &name)| self.entry(axis, name))
@@ -45,22 +48,32 @@ impl Survey<'_> {
         let stated = statement.place_among(&statement.binding(&statement.labels, &headings), &headings)?;
         for (axis, has_listed) in self.axes.iter_mut().zip(has_listed) {
             axis.state(stated[axis.at].as_ref(), statement)?;
-            if is_of_vehicles(axis) {
+            if is_of_vehicles(axis) && axis.entries.len() > MOST_LABELS {
+                let problem = format!(
+                    "`{}` has {} different labels, which are too many for modes or classes",
+                    headings[axis.at],
+                    axis.entries.len()
+                );
+                return Err(table
+                    .heading_place()
+                    .error(problem, "merge them, or state the column as \"ignored\" in demand.toml"));
+            } else if is_of_vehicles(axis) {
                 // Where --modes names classes, a column of modes leaves none of them out.
                 let driven = |label: &str| {
                     (!self.options.modes.is_empty()).then(|| is_listed(label) || (lists_any && !has_listed))
                 };
                 labels::settle(&mut axis.entries, axis.subject, self.counted, self.file, driven);
-                for entry in axis.entries.iter_mut().filter(|entry| !entry.is_stated) {
+                for entry in &mut axis.entries {
                     if let (Role::Vehicles(vehicles), Some((name, persons))) =
                         (&mut entry.role, self.options.occupancy_of(&entry.name))
+                        && (!entry.is_stated || vehicles.persons_per_vehicle == Some(*persons))
                     {
                         (vehicles.persons_per_vehicle, entry.doubt, entry.is_stated) =
                             (Some(*persons), None, true);
                         says.occupied.push(name.clone());
                     }
                 }
-                labels::doubt_years(if self.lists_trips { &mut [] } else { &mut axis.entries });
+                labels::doubt_years(&mut axis.entries);
                 says.modes.extend(axis.entries.iter().map(|entry| entry.name.clone()));
                 says.class = true;
             }
@@ -102,9 +115,10 @@ impl Survey<'_> {
         says.when |= self.columns.iter().any(|it| it.role.vehicles().is_some_and(|it| it.period.is_some()));
         let own = claims(&self.columns, &scopes, statement)?;
         guesses.extend(self.figures.check_sums(self.axes.len(), &mut self.columns, &own));
+        let is_a_list = self.has_a_row_for_each_trip();
         for (at, Axis { subject, entries, .. }) in self.axes.iter_mut().enumerate() {
             let scopes = match subject {
-                _ if self.lists_trips && !entries.iter().any(is_stated) => continue,
+                _ if is_a_list && !entries.iter().any(is_stated) => continue,
                 Subject::Time => Vec::from_iter(
                     self.departures.labels().iter().map(|it| Scope { hours: it.1, ..Scope::default() }),
                 ),
