@@ -476,7 +476,7 @@ class Comparison(Chain):
         """Where demand responds: a row for each zone and class, with its trips, and the hours of existing and of new ones."""
         if not self._responds():
             raise TidewarpError(f"{self.path} has fixed demand; tidewarp.measure gives its changes by zone")
-        return pd.read_csv(self._as_written("surplus.csv"), dtype={"zone": str, "class": str}, keep_default_na=False)
+        return pd.read_csv(self._as_written("surplus.csv"), converters=as_given(["zone", "class"]), keep_default_na=False)
 
     def _responds(self) -> bool:
         return bool(self.summary.get("demand", {}).get("kind", "fixed") != "fixed")
@@ -546,6 +546,8 @@ class Calibration(Chain):
 
     def _outcome(self) -> str:
         before, after = (self.summary[when]["fitted"]["share_of_good_geh"] for when in ("before", "after"))
+        if after is None:
+            return "the fitted counts are too long for a GEH to judge"
         return f"{after:.0%} of the fitted counts have a GEH under 5, against {before:.0%} before"
 
 

@@ -21,6 +21,7 @@ use tidewarp_traffic::rules::{Class, ClassId, Rules, VehicleKind};
 
 use super::input::{Folder, plain_name};
 use super::modes::Modes;
+use super::table::parse_span;
 use super::tntp;
 use crate::demand::Period;
 use crate::notes::{Notes, file_name};
@@ -108,6 +109,11 @@ impl DemandFile {
         let is_unlike_cars = matches!(modes.meaning(name), Some(Meaning::Trucks | Meaning::Pools(_)))
             || (modes.defines(name) && modes.meaning(name) == Some(Meaning::SomeCars));
         is_unlike_cars.then(|| name.into())
+    }
+
+    /// Of a period that is written out, or that it has a name for.
+    fn hours_of(&self, period: &str) -> Option<Period> {
+        parse_span(period).and_then(Period::checked).or(self.periods.get(&period.to_lowercase()).copied())
     }
 
     /// Its `[[table]]`, as a list beside the file would have it.
@@ -313,11 +319,11 @@ fn add(
     let zeros = &mut notes.reading.zeros;
     for Vehicles { class, period, .. } in empty.filter(|it| it.total_of.is_empty()) {
         zeros.classes.extend(class.as_ref().and_then(|name| file.modes.class(name).ok()));
-        zeros.has_periods |= period.is_some() || class.is_none();
+        zeros.periods.extend(period.as_ref().map(|name| file.hours_of(name)));
     }
     if trips.tables_total() * file.scale.unwrap_or(1.0) == 0.0 {
         zeros.classes.extend(file.modes.class(class_name).ok().filter(|_| !says.class));
-        zeros.has_periods = true;
+        zeros.periods.push((!says.when).then_some(period));
     }
     let total = (trips.tables_total() * 100.0).round() / 100.0;
     notes.reading.lines.extend(match &says.reading {
