@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the main job on five machines within this one, through kills, a pause, a cut and a lost disk. See README.md."""
+"""Runs the main job on five machines within this one, through forced moves, kills, a pause, a cut and a lost disk. See README.md."""
 
 import argparse
 import os
@@ -24,7 +24,8 @@ from rig.trial import Trial
 
 PINNED = {"state": "finished", "digest": "38ff4c2c0e93688d", "event_digest": "c309b3557841ad94"}
 FAULTS = [episodes.kill_worker, episodes.kill_coordinator, episodes.pause_machine, episodes.cut_off_machine]
-FAULTS += [episodes.return_with_empty_disk]
+FAULTS += [episodes.return_with_empty_disk, episodes.kill_agent, episodes.kill_all]
+MOVES = ["--churn", "0.2", "--churn-interval", "1s"]
 
 
 def play(options):
@@ -35,7 +36,7 @@ def play(options):
     run = Run(cluster.api, options.binary, options.out / "run", [])
     trial.runs.append(run)
     job, size = Study(run, "results"), ["--workers", max(CORES, 10), "--memory", "1GiB"]
-    job.start("run", PROJECT / "scenarios/tidewater.toml", *size, "--no-report", "--out", job.folder, *run.cluster)
+    job.start("run", PROJECT / "scenarios/tidewater.toml", *size, *MOVES, "--no-report", "--out", job.folder, *run.cluster)
     wait_for("the run to be requested", (job.folder / "run.json").exists)
     (run.folder / "id").write_text(commands.read_run_id(job.folder))
     for agent in cluster.api.agents:
@@ -58,6 +59,7 @@ def judge(run, exit_code):
         "both digests are the pinned ones": exit_code == 0 and PINNED.items() <= summary.items(),
         f"the GVT never fell in {len(told)} answers": all(it.answer["published_gvt"] >= known(it.began) for it in told),
         "every fault landed before the end": len(landed(run.history.read)) == len(FAULTS),
+        "more LPs were moved than the city has": summary.get("lps_migrated", 0) > 2_000_000,
         "nothing panicked or failed an audit": not any(log.alarms for log in run.history.read("log")),
         "no client failed": not run.history.read("trouble"),
     }
