@@ -36,8 +36,9 @@ The event digest is in stored results, so the fingerprint stays, and serves noth
 | XXH3, wyhash or foldhash | For short inputs they multiply words by each other too. Their keys are only less likely to be met |
 | The product, with both factors added to it | Another factor then cancels, such as minus one |
 | A 64-bit product and a shift for each word, as in the row digest | A change of the top bit passes through it unmixed, so the next word can undo that |
-| `mix` for each word | It takes three times the instructions, and models use the same function |
-| **A chain, whose state takes each word and is multiplied by a constant to 128 bits, and folded** | Chosen. It takes three instructions a word, and no word is ever a factor of another |
+| `mix` for each word | It takes twice the instructions, and models use the same function |
+| A chain, whose state takes each word and is multiplied by a constant to 128 bits, and folded | Built first, in `82acbfae`. No word is a factor of another. But a word that equals the state wipes it out, and zeros and all-ones then cancel each other. The test of awkward words showed that |
+| **The same, with the product added to the state** | Chosen. It takes about five instructions a word, and no word wipes out those before it |
 
 The first four were rejected on paper. The chosen one is no defence against a model that is written to invert it, and need not be, since it decides nothing.
 
@@ -45,10 +46,11 @@ An event is now hashed three times, and not twice. `one_core scenarios/small.tom
 
 | | before | now |
 |---|---|---|
-| Instructions an event, by Valgrind | 1,383 | 1,372 |
-| Nanoseconds an event, the median of seven | 321 (302 to 381) | 315 (308 to 345) |
+| Instructions an event, by Valgrind | 1,383 | 1,409 |
+| User seconds, the median of nine | 3.18 (2.97 to 3.22) | 3.15 (2.98 to 3.25) |
 
-That build has checks which flatter the new hash, since the old one copies bytes by a checked call. Our first version did so too, and took 1,440. By the disassembly the third hash is 23 instructions, so expect a release build to take 2% more.
+That build has checks which flatter the new hash, since the old one copies bytes by a checked call. The chain without the addition took 1,372. Without those checks we expect about 50 more instructions
+an event than before, or 5%, but no release build was measured.
 
 **Saved state keeps its form.** A tile is saved with its sum in fingerprints, as earlier releases wrote it, and that is converted by way of its pending events. Whatever the tile is out of balance by is carried over. So old checkpoints
 resume, and tiles of two different cuts still fail the next audit. We first meant to start the sums afresh from a checkpoint, which would have lost that.
