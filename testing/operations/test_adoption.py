@@ -191,7 +191,8 @@ def test_a_drain_awaits_no_adoption_that_has_nothing_to_take(site):
     assert site.spawn("drain", "drain", site.address(3)).wait(120) == 0
 
 
-def test_a_resume_of_a_finished_folder_keeps_its_runs_from_a_deletion_and_needs_no_cluster(site):
+@pytest.mark.parametrize("command", [["resume", "--no-report"], ["cancel"]], ids=["resume", "cancel"])
+def test_a_command_for_a_finished_folder_keeps_its_runs_from_a_deletion_and_needs_no_cluster(site, command):
     cluster = site.cluster([0, 1]).start()
     site.run("example", "town")
     cluster.run("run", site.scenario(1), "--no-report", "--out", "single")
@@ -200,7 +201,7 @@ def test_a_resume_of_a_finished_folder_keeps_its_runs_from_a_deletion_and_needs_
     unwanted = cluster.finished(2, end=SHORT)
     cluster.kill()
     for folder in ("single", "study"):
-        assert "may not have been told" in site.run("resume", folder, "--no-report").stderr
+        assert "may not have been told" in site.run(*command, folder).stderr
 
     away = site.cluster([0, 1], *site.etcd()).start()
     away.run("adopt", "--from", own)
@@ -210,7 +211,7 @@ def test_a_resume_of_a_finished_folder_keeps_its_runs_from_a_deletion_and_needs_
 
     assert set(cluster.start().states()) == wanted | {unwanted}
     for folder in ("single", "study"):
-        until("the cluster to be told", lambda it=folder: "told" not in site.run("resume", it, "--no-report").stderr)
+        until("the cluster to be told", lambda it=folder: "told" not in site.run(*command, it).stderr)
     cluster.run("adopt", "--from", origin)
     assert len(wanted) > 1 and set(cluster.states()) == wanted
 

@@ -128,6 +128,7 @@ pub enum Mark {
     Recomputing,
     CancelConfirmed,
     LateCommandRefused,
+    LateDeletionRefused,
     /// A cancel of a run that was not yet listed has been confirmed.
     CalledOff,
     /// No copy in reach had those, and the record was begun anew.

@@ -25,6 +25,8 @@ pub const FIRST_SEED_OF_DRAINS: u64 = 1_000_000_000_001;
 pub const FIRST_SEED_OF_CLOCKS: u64 = 2_000_000_000_001;
 /// From this one on, another plan in three has commands that are held up.
 pub const FIRST_SEED_OF_HELD_UP_COMMANDS: u64 = 3_000_000_000_001;
+/// From this one to the next, commands name single settings, and deletions are held up.
+pub const FIRST_SEED_OF_SETTINGS: u64 = 3_500_000_000_001;
 /// From this one to the next, the watched run outranks the others, or they outrank it.
 pub const FIRST_SEED_OF_PRIORITIES: u64 = 4_000_000_000_001;
 /// From this one on, several runs each have a small part of a cluster, and so enrol only a few of its machines.
@@ -187,6 +189,10 @@ pub enum Fault {
     CommandArrives,
     /// Another run is submitted and cancelled at once, while one try of its submission is held up.
     CalledOff,
+    /// The run is resumed with one or two settings, such as a hold, and the rest are left out.
+    ResumeWithFewSettings,
+    /// The deletion of one of the other runs gets its ticket, and is sent only when the fault ends.
+    HeldUpDeletion,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -287,6 +293,9 @@ impl Plan {
         }
         if seed >= FIRST_SEED_OF_HELD_UP_COMMANDS && seed % 3 == 1 {
             plan.hold_up_commands(&mut Rng::new(seed.rotate_left(32) ^ 5));
+        }
+        if (FIRST_SEED_OF_SETTINGS..FIRST_SEED_OF_PRIORITIES).contains(&seed) && plan.cluster.machines <= 8 {
+            plan.add_settings_and_deletions(&mut Rng::new(seed.rotate_left(32) ^ 7));
         }
         if (FIRST_SEED_OF_PRIORITIES..FIRST_SEED_OF_SMALL_RUNS).contains(&seed) && plan.cluster.machines <= 8
         {
@@ -414,11 +423,26 @@ impl Plan {
             OldDisk,
             KilledAgent,
         ]);
+        let faults = Vec::from_iter((0..rng.within(4..=12)).map(|_| rng.pick(&kinds)));
+        self.interleave(faults.into_iter().chain([CommandArrives]), rng);
+    }
+
+    /// The watched run's settings change one by one, while the deletion of another is held up and others command that.
+    fn add_settings_and_deletions(&mut self, rng: &mut Rng) {
+        use Fault::*;
+        self.faults.truncate(rng.pick(&[0, 3, 20]));
+        self.earlier_runs = self.earlier_runs.clamp(1, 2);
+        let mut kinds = vec![ResumeWithFewSettings; 4];
+        kinds.extend([Resume, Cancel, ResumeWithOtherCopies, FreshRegister, KilledAgent]);
+        kinds.extend([HeldUpDeletion, OtherResume, OtherCancel, OtherCancel]);
+        let faults = Vec::from_iter((0..rng.within(4..=10)).map(|_| rng.pick(&kinds)));
+        self.interleave([HeldUpDeletion].into_iter().chain(faults), rng);
+    }
+
+    /// They come soon after each other, and in this order.
+    fn interleave(&mut self, faults: impl Iterator<Item = Fault>, rng: &mut Rng) {
         let mut place = 0;
-        for fault in Vec::from_iter((0..rng.within(4..=12)).map(|_| rng.pick(&kinds)))
-            .into_iter()
-            .chain([CommandArrives])
-        {
+        for fault in faults {
             place += rng.below((self.faults.len() - place).min(1) + 1);
             let longest = rng.pick(&[20, 300, 3000]);
             let delay = rng.millis(0..longest);

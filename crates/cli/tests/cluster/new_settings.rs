@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reqwest::Method;
 use serde_json::{Value, json};
-use tidewarp_checkpoint::Settings;
+use tidewarp_checkpoint::{Priority, Settings};
 
 use crate::job::{ENDLESS, Job, on_every_machine, settings, submission};
 use crate::rig::{Cluster, eventually};
@@ -29,6 +29,19 @@ fn a_resumption_keeps_the_settings_that_it_leaves_out() {
         let changed = || Some(job.manifest(&cluster).settings).filter(|it| *it != before);
         assert_eq!(eventually("new settings", changed), expected);
     }
+}
+
+/// An agent is unsure of a run's entry for a moment at each checkpoint.
+#[test]
+fn a_resumption_that_names_all_the_tuning_keeps_the_hold_and_the_priority() {
+    let cluster = Cluster::start(2);
+    let tuning = Settings { checkpoint_interval: Some(Duration::ZERO), ..settings() };
+    let first = Settings { held: true, priority: Priority::Urgent, ..tuning.clone() };
+    let job = Job::submit(&cluster, &[ENDLESS], &first);
+    for _ in 0..100 {
+        job.order(&cluster, "resume", json!({"settings": tuning}));
+    }
+    assert_eq!(job.manifest(&cluster).settings, first);
 }
 
 fn date(cluster: &Cluster, job: &Job) -> String {

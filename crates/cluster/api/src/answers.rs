@@ -116,6 +116,9 @@ pub struct ForeignRun {
     pub run: String,
     pub adoption: Adoption,
     pub machines: Vec<Address>,
+    /// The names of that cluster's folders on each of those. No agent serves any of them.
+    #[serde(default)]
+    pub folders: std::collections::BTreeMap<Address, Vec<String>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

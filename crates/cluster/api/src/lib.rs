@@ -7,5 +7,5 @@ pub use answers::{
     Adoption, AgentStatus, CLUSTER_HEADER, ErrorBody, ForeignRun, INCOMPLETE_HEADER, NEXT_HEADER,
     PartListing, PartLocation, PartsKept, RunDetails, RunStatus, TableStatus, UNLABELLED,
 };
-pub use requests::{Cancellation, Declaration, LONGEST_DRAIN_REQUEST, Resumption, SettingsPatch, Submission};
+pub use requests::{Cancellation, Declaration, LONGEST_DRAIN_REQUEST, Resumption, Submission};
 pub use tidewarp_telemetry::{ClusterStatus, Health, MachineStatus, Overview, TileMap, TimelineRow, Trace};

@@ -1,8 +1,7 @@
 //! What a client sends.
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
-use tidewarp_checkpoint::Settings;
+use tidewarp_checkpoint::{Settings, SettingsPatch};
 use tidewarp_model::Scenario;
 
 /// `PUT /runs/RUN`, as JSON or in the `submission` format.
@@ -25,57 +24,12 @@ pub struct Cancellation {
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Resumption {
-    /// `None` keeps those of the last checkpoint.
+    /// The run keeps its own values of those that are not named.
     pub settings: Option<SettingsPatch>,
     /// Whether to compute again any pieces that have no copy left.
     pub recompute: bool,
     /// Hosts whose etcd members are gone for good.
     pub dead: Vec<String>,
-}
-
-/// Some keys of [`Settings`]. A run keeps its own values of the others.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SettingsPatch(Map<String, Value>);
-
-impl SettingsPatch {
-    pub fn of(settings: &Settings) -> Self {
-        let mut patch = Self::as_saved(settings);
-        patch.0.insert("priority".into(), settings.priority.to_string().into());
-        patch
-    }
-
-    /// Without the keys that are left out at their defaults.
-    fn as_saved(settings: &Settings) -> Self {
-        serde_json::to_value(settings).and_then(serde_json::from_value).expect("settings are a JSON object")
-    }
-
-    /// Sets only [`Settings::held`].
-    pub fn held(is_held: bool) -> Self {
-        Self(Map::from_iter([("held".into(), is_held.into())]))
-    }
-
-    /// Whether it has every key that tunes the work.
-    pub fn is_whole(&self) -> bool {
-        Self::as_saved(&Settings::default()).0.keys().all(|key| self.0.contains_key(key))
-    }
-
-    /// The same, but it may leave out `copies`.
-    pub fn is_whole_but_for_copies(&self) -> bool {
-        Self::as_saved(&Settings::default()).without_copies().0.keys().all(|key| self.0.contains_key(key))
-    }
-
-    /// Leaves the run as many copies as it has.
-    #[must_use]
-    pub fn without_copies(mut self) -> Self {
-        self.0.remove("copies");
-        self
-    }
-
-    pub fn laid_over(&self, settings: &Settings) -> serde_json::Result<Settings> {
-        let Self(mut all) = Self::of(settings);
-        all.extend(self.0.clone());
-        serde_json::from_value(all.into())
-    }
 }
 
 /// `POST /dead` and `POST /retire`.

@@ -15,10 +15,9 @@ mod window;
 
 pub use agents::{Agents, KnownCluster, Trust};
 pub use collect::collect;
-pub use run::{Run, RunList};
+pub use run::{Run, RunList, Ticket};
 pub use tidewarp_api::{
-    Adoption, AgentStatus, ClusterStatus, ForeignRun, Health, MachineStatus, RunStatus, SettingsPatch,
-    UNLABELLED,
+    Adoption, AgentStatus, ClusterStatus, ForeignRun, Health, MachineStatus, RunStatus, UNLABELLED,
 };
 pub use watch::{SavedRows, Watch};
 
@@ -41,6 +40,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a later command has made the cluster refuse this one.
+    pub fn is_overtaken(&self) -> bool {
+        matches!(self, Self::Refused(why) if why.contains("has overtaken"))
+    }
+
     fn local(error: impl std::fmt::Display) -> Self {
         Self::Local(error.to_string())
     }

@@ -10,9 +10,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{
     AgentStatus, Cancellation, ClusterStatus, Declaration, ForeignRun, INCOMPLETE_HEADER, Overview,
-    PartsKept, Resumption, RunStatus, SettingsPatch, Submission, TimelineRow, Trace,
+    PartsKept, Resumption, RunStatus, Submission, TimelineRow, Trace,
 };
-use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
+use tidewarp_checkpoint::{
+    CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings, SettingsPatch,
+};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
 use tidewarp_model::Scenario;
 use tidewarp_results::is_plain_name;
@@ -113,6 +115,11 @@ fn declaration(path: &str, dead: &[String]) -> Result<Question<'static>, Error> 
     })
 }
 
+/// Stands for the commands that a run has had. Every try of the next one quotes it, so that one which is held up undoes no later one.
+pub struct Ticket {
+    query: String,
+}
+
 /// One run on one cluster.
 #[derive(Clone)]
 pub struct Run {
@@ -166,20 +173,24 @@ impl Run {
 
     /// [Holds](Settings::held) a finished run, or leaves it to the agents' `--keep`.
     pub async fn set_held(&self, is_held: bool) -> Result<(), Error> {
-        self.post(
-            "/resume",
-            &Resumption { settings: Some(SettingsPatch::held(is_held)), ..Resumption::default() },
-        )
-        .await
+        self.resume(SettingsPatch { held: Some(is_held), ..SettingsPatch::default() }, false, &[]).await
     }
 
     pub async fn cancel(&self, reason: &str) -> Result<(), Error> {
         self.post("/cancel", &Cancellation { reason: Some(reason.into()) }).await
     }
 
-    /// Frees the disk space of a run that is finished or stopped.
-    pub async fn delete(&self) -> Result<(), Error> {
-        self.command(Method::DELETE, "", "application/json", Bytes::new()).await
+    /// Frees the disk space of a run that is finished or stopped, unless it has had a command since the ticket was read.
+    /// So read that before whatever shows that the run may go.
+    pub async fn delete(&self, after: &Ticket) -> Result<(), Error> {
+        self.command(Method::DELETE, &after.query, "application/json", Bytes::new()).await
+    }
+
+    pub async fn ticket(&self) -> Result<Ticket, Error> {
+        let seen = self.ask_if_known(&self.get("/cancels")).await?;
+        let seen =
+            seen.map(|text| String::from_utf8_lossy(&text).parse::<u64>()).transpose().map_err(garbled)?;
+        Ok(Ticket { query: seen.map_or(String::new(), |seen| format!("?after={seen}")) })
     }
 
     /// Whether this failure says that the run has been deleted, which is final.
@@ -259,13 +270,9 @@ impl Run {
         Question::get(format!("/runs/{}{path}", self.id))
     }
 
-    /// Every try quotes the same ticket, so that one which is held up undoes no later command.
     async fn post(&self, path: &str, body: &impl Serialize) -> Result<(), Error> {
         let body = serde_json::to_vec(body).map_err(Error::local)?;
-        let seen = self.ask_if_known(&self.get("/cancels")).await?;
-        let seen =
-            seen.map(|text| String::from_utf8_lossy(&text).parse::<u64>()).transpose().map_err(garbled)?;
-        let query = seen.map_or(String::new(), |seen| format!("?after={seen}"));
+        let Ticket { query } = self.ticket().await?;
         self.command(Method::POST, &format!("{path}{query}"), "application/json", body.into()).await
     }
 

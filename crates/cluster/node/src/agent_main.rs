@@ -91,6 +91,10 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     }
     let saved = Saved::recover(&*disk, &identity.address).context(UNREADABLE)?;
     let portions = home.as_ref().map(|home| home.portions()).transpose()?.unwrap_or_default();
+    let others = Vec::from_iter(portions.iter().flat_map(|it| it.folders.clone())).join(", ");
+    if let Some(home) = home.as_ref().filter(|_| !others.is_empty()) {
+        tracing::info!("this agent serves the folder {}, which must stay, and not {others}", home.name());
+    }
     let provenance = Provenance {
         unadopted: portions.iter().flat_map(Portion::at_stake).collect(),
         knows_of_others: portions.iter().any(|it| !it.runs.is_empty() || !it.deleted.is_empty()),

@@ -28,6 +28,11 @@ impl Agent {
         }
     }
 
+    /// The term and the incarnation in the record, if this agent takes itself for the coordinator.
+    pub fn office(&self) -> Option<(u64, u64)> {
+        self.election.coordinator().map(|it| (it.record().term, it.record().incarnation))
+    }
+
     /// Whether it has adopted files that the coordinator may not yet know of.
     pub fn has_untold_adoptions(&self) -> bool {
         self.holdings_told < self.holdings_adopted

@@ -72,7 +72,9 @@ impl Cluster {
 
     fn delete(&mut self, runs: impl Iterator<Item = RunId>) {
         let coordinator = HOSTS.iter().position(|&host| *host == *self.record().coordinator).unwrap();
-        let command = |run: RunId| AgentInput::Command { request: run.0, command: Command::Delete { run } };
+        let after = tidewarp_catalog::Decisions::default().ticket(0);
+        let command =
+            |run: RunId| AgentInput::Command { request: run.0, command: Command::Delete { run, after } };
         let asked = runs.map(|run| self.agents[coordinator].handle(self.now, command(run))).count();
         self.wait(2 * timing::HEARTBEAT);
         assert_eq!(std::mem::take(&mut self.answers), vec![Ok(()); asked]);

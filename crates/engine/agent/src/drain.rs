@@ -37,16 +37,19 @@ impl Agent {
         self.drain.draining.clone().map(|it| Draining { unadopted: self.unadopted(), ..it })
     }
 
-    pub(super) fn begin_drain(&mut self, now: Duration, voters: Vec<Address>) {
-        if !self.is_draining() {
-            tracing::info!("this machine is draining");
-            let voters = voters.into_iter().map(|host| (host, Vote::Awaited)).collect();
-            self.drain = Drain {
-                draining: Some(Draining { voters, is_released: false, unadopted: None }),
-                verdict: Some((DrainVerdict::Waiting(DrainWait::Census), now)),
-            };
-            self.heartbeat.bring_forward(now);
-        }
+    pub(super) fn begin_drain(&mut self, now: Duration, voters: Vec<Address>, is_for_good: bool) {
+        let draining = match self.drain.draining.clone() {
+            None => {
+                tracing::info!("this machine is draining");
+                let voters = voters.into_iter().map(|host| (host, Vote::Awaited)).collect();
+                Draining { is_for_good, voters, ..Draining::default() }
+            }
+            Some(begun) if is_for_good && !begun.is_for_good => Draining { is_for_good, ..begun },
+            Some(_) => return,
+        };
+        let verdict = Some((DrainVerdict::Waiting(DrainWait::Census), now));
+        self.drain = Drain { draining: Some(draining), verdict };
+        self.heartbeat.bring_forward(now);
     }
 
     pub(super) fn note_votes(&mut self, now: Duration, votes: Vec<(Address, Vote)>) {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewarp_checkpoint::{Demand, Settings};
 
 use crate::old_cancels::OldCancels;
-use crate::{CommandId, Date, Heads, SavedSettings};
+use crate::{CommandId, Date, Heads, SavedSettings, Ticket};
 
 /// A cancel that is held up for more changes of settings than this is refused, and must be given again.
 const MOST_PASSED: usize = 8;
@@ -116,9 +116,13 @@ impl Decisions {
         Heads::of(&Vec::from_iter(self.orders.heads.iter().map(|(id, _)| *id).chain(old)))
     }
 
-    /// They change whenever the settings do, which may be well after a command was entered.
-    pub fn heads_of_settings(&self) -> Heads {
-        Heads::of(&Vec::from_iter(self.terms.heads.iter().map(|(id, _)| *id).chain(self.old_hold())))
+    pub fn ticket(&self, random: u32) -> Ticket {
+        Ticket::with_tally(self.heads(), self.count(), random)
+    }
+
+    /// Whether no command has come since the ticket was made, not even a reminder.
+    pub fn were_all_seen_by(&self, ticket: Ticket) -> bool {
+        self.ticket(ticket.random()) == ticket
     }
 
     /// How many commands have been entered, reminders among them.
@@ -190,6 +194,21 @@ impl Decisions {
         let cancel = self.cancel().map(String::from);
         let passed = if is_stopped || cancel.is_some() { Vec::new() } else { self.passed() };
         self.supersede(id, Order { wish: Wish::Pending(cancel), passed, date: Some(date) });
+    }
+
+    /// For the resumption that has just been entered, if it names the hold.
+    pub fn enter_wish_to_hold(&mut self, id: CommandId, is_to_be_held: bool) {
+        let is_news = if is_to_be_held { self.is_held() != Some(true) } else { self.awaits_hold() };
+        if is_news {
+            Arc::make_mut(&mut self.orders.superseded).insert(hold_mark(id, is_to_be_held));
+        }
+    }
+
+    /// Whether a hold has been asked for, and has neither been carried out nor been withdrawn.
+    pub fn awaits_hold(&self) -> bool {
+        let is_marked = |id, is_to_be_held| self.orders.superseded.contains(&hold_mark(id, is_to_be_held));
+        self.is_held() != Some(true)
+            && self.orders.heads.iter().any(|&(id, _)| is_marked(id, true) && !is_marked(id, false))
     }
 
     /// For a resumption that has been entered, and whose first manifest is saved.
@@ -268,7 +287,11 @@ impl Decisions {
     }
 
     fn supersede(&mut self, id: CommandId, order: Order) {
+        let awaits_hold = self.awaits_hold();
         self.orders.replace(self.old_cancel().map(|(id, _)| id), id, order);
+        if awaits_hold {
+            self.enter_wish_to_hold(id, true);
+        }
     }
 
     fn set(&mut self, id: CommandId, settings: &Settings) {
@@ -293,6 +316,11 @@ impl Decisions {
     fn old_hold(&self) -> Option<CommandId> {
         self.old.hold().filter(|id| !self.terms.has(*id))
     }
+}
+
+/// It is filed among the superseded commands, as a reminder is.
+fn hold_mark(id: CommandId, is_to_be_held: bool) -> CommandId {
+    CommandId::of(&(id, is_to_be_held))
 }
 
 /// Version 1 of the catalog has a stamp, words and another stamp. These values of the first say what stands for the last.

@@ -37,12 +37,23 @@ impl Heads {
 
 /// What a client reads before it first sends a command, and quotes with every try. Clients take it for a number.
 ///
-/// It has the run's heads, and random bits. Without those, a cancel that is given on an old disk could get the id of an
+/// It has the run's heads, a tally of its commands, and random bits. Without the last, a cancel that is given on an old disk could get the id of an
 /// earlier one that a resumption has superseded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
+/// A run notes fewer reminders than these bits can count.
+const TALLY_BITS: u32 = 10;
+
 impl Ticket {
+    pub(crate) fn with_tally(heads: Heads, commands: usize, random: u32) -> Self {
+        Self::new(heads, random << TALLY_BITS | commands as u32 & ((1 << TALLY_BITS) - 1))
+    }
+
+    pub(crate) fn random(self) -> u32 {
+        self.0 as u32 >> TALLY_BITS
+    }
+
     pub fn new(heads: Heads, random: u32) -> Self {
         Self(u64::from(heads.0) << 32 | u64::from(random))
     }

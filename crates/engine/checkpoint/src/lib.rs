@@ -36,5 +36,5 @@ pub use store::{
     CATALOGS_ROOM, Completeness, Contents, DiskSummary, Flaws, PieceStore, StoreError, TOMBSTONES_FILE,
     has_checksum, is_segment_name, is_stores_name, manifest_name, run_of, segment_name, with_checksum,
 };
-pub use tidewarp_settings::{Pacing, Priority, Settings};
+pub use tidewarp_settings::{Pacing, Priority, Settings, SettingsPatch};
 pub use tombstone::{Tombstone, Tombstones};

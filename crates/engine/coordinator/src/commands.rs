@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tidewarp_catalog::{CommandId, Decisions, Detail, Entry, Heads, Item, SavedSettings, Standing, Ticket};
-use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
+use serde::Serialize;
+use tidewarp_catalog::{CommandId, Decisions, Detail, Entry, Item, SavedSettings, Standing, Ticket};
+use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, SettingsPatch, StopReason};
 use tidewarp_messages::{Command, Refusal};
 
 use super::confirmation::Kind;
@@ -23,6 +24,14 @@ enum Accepted {
     AwaitsDisks(Kind),
     /// The same, once the run's job has saved its opening manifest.
     AwaitsJob,
+}
+
+/// What a resumption's id is made from, besides its ticket.
+#[derive(Serialize)]
+struct Resumption<'a> {
+    #[serde(with = "tidewarp_format::tolerant")]
+    patch: &'a SettingsPatch,
+    recompute: bool,
 }
 
 impl Coordinator {
@@ -57,21 +66,15 @@ impl Coordinator {
                     self.submit(now, history, after, Intent::Submit { scenario, settings, standing });
                 (history.run, accepted.inspect(|_| self.remind_of_submission(history, after)))
             }
-            Command::Resume { run, settings, settings_as_of, recompute, dead, after } => {
+            Command::Resume { run, settings: patch, recompute, dead, after } => {
                 dead.iter().for_each(|machine| self.write_off(machine));
-                let id = after.id_for(&(settings.as_ref().map(SavedSettings::of), recompute));
-                let accepted = self.resume(
-                    now,
-                    run,
-                    (after, id),
-                    settings_as_of,
-                    Intent::Resume { settings, recompute },
-                );
+                let id = after.id_for(&Resumption { patch: &patch, recompute });
+                let accepted = self.resume(now, run, (after, id), Intent::Resume { patch, recompute });
                 (run, accepted.inspect(|_| self.remind(run, id)))
             }
             Command::Cancel { run, reason, after } => (run, self.cancel(run, after, &reason, outbox)),
-            Command::Delete { run } => {
-                (run, self.delete(run).map(|()| Accepted::AwaitsDisks(Kind::Deletion)))
+            Command::Delete { run, after } => {
+                (run, self.delete(run, after).map(|()| Accepted::AwaitsDisks(Kind::Deletion)))
             }
             Command::AdoptDeletion(witness) => (
                 witness.history.run,
@@ -164,17 +167,13 @@ impl Coordinator {
         now: Duration,
         run: RunId,
         (after, id): (Ticket, CommandId),
-        settings_as_of: Option<Heads>,
         intent: Intent,
     ) -> Result<Accepted, Refusal> {
         // Its client is told that there is no such run, and submits it again.
         self.lift_call_off(run, after);
         let mut entry = self.known(run)?.clone();
         let (heads, is_repeat) = (entry.decisions.heads(), entry.decisions.is_last(id));
-        if settings_as_of.is_some_and(|it| it != entry.decisions.heads_of_settings()) {
-            return Err(Refusal::NotYet("the run's settings may just have changed".into()));
-        }
-        let job = self.jobs.get(&run);
+        let (job, patch) = (self.jobs.get(&run), intent.patch());
         let is_under_way = job.is_some_and(|job| job.is_doing(&intent));
         if after.heads() != heads && is_under_way {
             return Ok(Accepted::AwaitsJob);
@@ -187,14 +186,14 @@ impl Coordinator {
             return Err(Refusal::Overtaken(run));
         }
         // A disk that is yet to be heard may show a stop, which must give way to it.
-        let is_entered = !is_idle || intent.settings().is_some() || self.record.census != Census::Complete;
+        let is_entered = !is_idle || !patch.is_empty() || self.record.census != Census::Complete;
         if is_entered && entry.decisions.count() >= MOST_COMMANDS {
             return Err(Refusal::BadInput(format!(
                 "run {run} has had {MOST_COMMANDS} commands, and takes no more but a cancel; submit it under a new id"
             )));
         }
         let is_done = job.is_some_and(|job| job.has_done(&intent));
-        let settings = intent.settings().cloned();
+        let settings = job.and_then(Job::settings).filter(|_| !patch.is_empty()).cloned();
         let accepted = if is_done {
             Accepted::AwaitsDisks(Kind::Resumption)
         } else {
@@ -206,6 +205,7 @@ impl Coordinator {
         if is_new {
             let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
             entry.decisions.enter_resumption(id, is_stopped, self.record.change().date());
+            patch.held.into_iter().for_each(|held| entry.decisions.enter_wish_to_hold(id, held));
         }
         if is_done {
             entry.decisions.carry_out(id, settings.as_ref());
@@ -217,9 +217,7 @@ impl Coordinator {
     }
 
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
-        if let Some(Err(reason)) = intent.settings().map(Settings::check) {
-            return Err(Refusal::BadInput(reason.into()));
-        }
+        intent.patch().check().map_err(|reason| Refusal::BadInput(reason.into()))?;
         let run = history.run;
         match self.jobs.get(&run) {
             Some(job) if job.is_doing(&intent) => return Ok(Accepted::AwaitsJob),
@@ -295,21 +293,23 @@ fn with_lost_settings(entry: &Entry, repeat: &Intent) -> Option<Entry> {
             && (it.copies, it.most_runs_at_once(), it.held, Some(it.patience))
                 == (entry.demand.copies, entry.demand.runs_at_once, entry.is_held(), entry.patience())
     };
-    let settings = repeat.settings().filter(|_| is_lost).filter(agrees)?;
+    let Intent::Submit { settings, .. } = repeat else { return None };
+    let settings = Some(settings).filter(|_| is_lost).filter(agrees)?;
     Some(Entry { detail: Detail::Settings(SavedSettings::of(settings)), ..entry.clone() })
 }
 
 /// Whether the run is already as a resumption wants it, and no other command stands to change that.
 fn would_change_nothing(entry: &Entry, intent: &Intent) -> bool {
-    let has = |new: &Settings| match entry.outcome {
-        Outcome::Finished => (new.copies, new.held) == (entry.demand.copies, entry.is_held()),
-        _ => entry.settings().as_ref() == Some(new),
-    };
+    let patch =
+        if entry.outcome == Outcome::Finished { intent.patch().without_tuning() } else { intent.patch() };
+    // An entry always has the copies and the hold, but may leave the tuning to the run's manifests.
+    let own = entry.settings().or_else(|| (patch == patch.without_tuning()).then(Settings::default));
+    let own = own.map(|it| Settings { copies: entry.demand.copies, held: entry.is_held(), ..it });
     matches!(intent, Intent::Resume { recompute: false, .. })
         && !matches!(entry.outcome, Outcome::Stopped { .. })
         && entry.decisions.cancel().is_none()
         && entry.decisions.pending().is_none()
-        && intent.settings().is_none_or(has)
+        && own.is_some_and(|own| patch.laid_over(&own) == own)
 }
 
 #[cfg(test)]

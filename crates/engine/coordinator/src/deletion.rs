@@ -1,13 +1,18 @@
 //! Deletes runs. An agent removes a run's files only on reading its tombstone.
 
-use tidewarp_catalog::{Grounds, Item, Witness};
+use tidewarp_catalog::{Grounds, Item, Ticket, Witness};
 use tidewarp_checkpoint::{Outcome, RunId, Tombstone};
 use tidewarp_messages::Refusal;
 
 use super::{Census, Coordinator, attempts};
 
 impl Coordinator {
-    pub(super) fn delete(&mut self, run: RunId) -> Result<(), Refusal> {
+    pub(super) fn delete(&mut self, run: RunId, after: Ticket) -> Result<(), Refusal> {
+        let is_going = self.record.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
+        let has_commands = self.record.runs.get(run).and_then(Item::decisions);
+        if !is_going && has_commands.is_some_and(|it| !it.were_all_seen_by(after)) {
+            return Err(Refusal::Overtaken(run));
+        }
         let witness = self.record.entry(run).map(Witness::of);
         self.delete_on(run, witness.map_or(Grounds::Unknown, |it| Grounds::Command(it.into())))
     }

@@ -45,11 +45,16 @@ impl Coordinator {
             return None;
         }
         let wait = self.drain_wait(now, machine).or_else(|| self.wait_for_register(machine));
-        let wait = wait.or_else(|| self.wait_for_voters(machine)).or_else(|| {
-            self.write_off(machine);
-            (!self.is_departure_saved(machine)).then_some(DrainWait::Departure)
-        });
+        let wait =
+            wait.or_else(|| self.wait_for_voters(machine)).or_else(|| self.wait_for_departure(machine));
         Some(wait.map_or(DrainVerdict::Drained, DrainVerdict::Waiting))
+    }
+
+    /// A backup of the hosts must not say that a machine has left, if that was only stopped for the backup.
+    fn wait_for_departure(&mut self, machine: &Address) -> Option<DrainWait> {
+        self.roster.heartbeat(machine)?.draining.as_ref().filter(|it| it.is_for_good)?;
+        self.write_off(machine);
+        (!self.is_departure_saved(machine)).then_some(DrainWait::Departure)
     }
 
     /// A repair or a deletion spares a machine only once the register has it, since a successor knows of no other.
@@ -176,7 +181,9 @@ mod tests {
 
     #[test]
     fn a_deletion_spares_a_machine_only_once_the_register_has_it() {
-        let verdicts = verdicts(|it, _| it.delete(HISTORY.run).unwrap());
+        let verdicts = verdicts(|it, _| {
+            it.delete(HISTORY.run, it.record.runs.decisions(HISTORY.run).ticket(0)).unwrap()
+        });
         assert_eq!(verdicts, [WAITING, WAITING, Some(DrainVerdict::Drained)]);
     }
 }

@@ -56,7 +56,8 @@ impl Coordinator {
         let (earlier, mut due) = (std::mem::take(&mut self.expiry.sightings), Vec::new());
         for entry in self.record.runs.items().filter_map(Item::entry) {
             let Some(Retention::Aged(written)) = entry.retention() else { continue };
-            if self.may_serve_an_earlier_study(entry) {
+            // A hold may fail just when it is most needed, as while the run lacks machines for its copies.
+            if entry.decisions.awaits_hold() || self.may_serve_an_earlier_study(entry) {
                 continue;
             }
             let key = (entry.run(), entry.decided);

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidewarp_catalog::Decisions;
-use tidewarp_checkpoint::{CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_checkpoint::{
+    CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, SettingsPatch, StopReason,
+};
 use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
 use tidewarp_model::Scenario;
 
@@ -45,7 +47,7 @@ pub enum Intent {
         standing: Standing,
     },
     Resume {
-        settings: Option<Settings>,
+        patch: SettingsPatch,
         recompute: bool,
     },
     /// Nothing but to go on.
@@ -53,11 +55,12 @@ pub enum Intent {
 }
 
 impl Intent {
-    pub fn settings(&self) -> Option<&Settings> {
+    /// The settings that its command has named.
+    pub fn patch(&self) -> SettingsPatch {
         match self {
-            Self::Submit { settings, .. } => Some(settings),
-            Self::Resume { settings, .. } => settings.as_ref(),
-            Self::Continue => None,
+            Self::Submit { settings, .. } => SettingsPatch::of(settings),
+            Self::Resume { patch, .. } => patch.clone(),
+            Self::Continue => SettingsPatch::default(),
         }
     }
 
@@ -151,7 +154,11 @@ impl Job {
             may_be_saved: !matches!(intent, Intent::Submit { standing: Standing::Current, .. }),
             last_epoch: None,
             outlook: Outlook::default(),
-            settings: intent.settings().cloned(),
+            settings: if let Intent::Submit { settings, .. } = &intent {
+                Some(settings.clone())
+            } else {
+                None
+            },
             model: match &intent {
                 Intent::Submit { scenario, .. } => Model::new(Some(scenario.clone())),
                 _ => Model::new(None),
@@ -218,10 +225,10 @@ impl Job {
         match &self.intent {
             Intent::Submit { .. } => decisions.enter_submission(saved),
             // Any other command that is entered ends this job, unless it asks for the same.
-            Intent::Resume { settings, .. } => decisions
+            Intent::Resume { patch, .. } => decisions
                 .pending()
                 .into_iter()
-                .for_each(|id| decisions.carry_out(id, settings.as_ref().map(|_| saved))),
+                .for_each(|id| decisions.carry_out(id, (!patch.is_empty()).then_some(saved))),
             Intent::Continue => return false,
         }
         true
@@ -229,9 +236,19 @@ impl Job {
 
     /// Whether the run is going, and the command would change nothing.
     pub fn has_done(&self, intent: &Intent) -> bool {
-        let Intent::Resume { settings, recompute: false, .. } = intent else { return false };
+        let Intent::Resume { patch, recompute: false } = intent else { return false };
         let is_going = matches!(&self.stage, Stage::Active(epoch) if epoch.has_opened());
-        is_going && (settings.is_none() || *settings == self.settings)
+        is_going && self.settings.as_ref().is_some_and(|own| patch.laid_over(own) == *own)
+    }
+
+    /// The run's own with those of its command, once an epoch has found the former.
+    pub fn settings(&self) -> Option<&Settings> {
+        self.settings.as_ref()
+    }
+
+    /// As many of those as it knows by now.
+    fn known_settings(&self) -> SettingsPatch {
+        self.settings.as_ref().map_or_else(|| self.intent.patch(), SettingsPatch::of)
     }
 
     /// What it holds of a submission, unless that has been saved.
@@ -245,7 +262,7 @@ impl Job {
     }
 
     pub fn shunned(&self, now: Duration, roster: &Roster) -> Shunned {
-        let copies = self.settings.as_ref().map_or(Settings::default().copies, |settings| settings.copies);
+        let copies = self.known_settings().copies.unwrap_or_else(|| Settings::default().copies);
         self.suspects.shunned(now, copies as usize, || roster.alive().len())
     }
 
@@ -416,7 +433,9 @@ impl Job {
             Stage::Recovering(recovery) => {
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
                 let entry = context.record.entry(self.history.run);
-                self.settings = self.settings.take().or_else(|| findings.settings(entry));
+                // No other place lays a command's settings over the run's.
+                let merged = || Some(self.intent.patch().laid_over(&findings.settings(entry)?));
+                self.settings = self.settings.take().or_else(merged);
                 let goal = match self.intent {
                     Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
                     Intent::Resume { recompute: true, .. } => Goal::Recompute,
@@ -472,7 +491,7 @@ impl Job {
 
                 (self.machines_tried, self.had_idle_machines) = (findings.able_to_work(), false);
                 self.planned_at = context.now;
-                let resumed_with = self.intent.settings().filter(|_| is_resumed);
+                let resumed_with = self.settings.as_ref().filter(|_| is_resumed);
                 let is_proof = self.intent == Intent::Continue && base.proves_end_of(entry);
                 let plan = match plan_epoch(findings, base, launch, resumed_with, context) {
                     Ok(plan) => plan,
@@ -536,18 +555,17 @@ impl Job {
 
     fn needs(&self, context: &JobContext) -> Needs {
         let recorded = || context.record.entry(self.run()).map(|entry| entry.demand.copies);
-        let copies = self.settings.as_ref().map(|settings| settings.copies).or_else(recorded);
-        let copies = copies.unwrap_or_else(|| Settings::default().copies) as usize;
+        let known = self.known_settings();
+        let copies = known.copies.or_else(recorded).unwrap_or_else(|| Settings::default().copies) as usize;
         let least_members = copies.max(self.machines_too_few + 1);
-        let most_working =
-            self.settings.as_ref().and_then(|it| it.machines).unwrap_or(self.allotment_tried) as usize;
+        let most_working = known.machines.flatten().unwrap_or(self.allotment_tried) as usize;
         Needs { least_members, most_working, copies, their_pieces: self.setbacks.short_since.is_some() }
     }
 
     fn patience(&self, context: &JobContext) -> Duration {
-        self.settings
-            .as_ref()
-            .map_or_else(|| patience_of(self.run(), context.record, context.roster), |it| it.patience)
+        self.known_settings()
+            .patience
+            .unwrap_or_else(|| patience_of(self.run(), context.record, context.roster))
     }
 
     /// Whether it keeps failing for want of memory that other runs share. Something else may have taken what was reserved.

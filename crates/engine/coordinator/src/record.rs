@@ -150,6 +150,14 @@ impl Record {
         self.working.get(&run).cloned().map(Item::from).or_else(recent)
     }
 
+    /// A date since which the run has not changed. `None` if it is at work, or is known to be deleted.
+    pub fn last_change_at_rest(&self, run: RunId) -> Option<Date> {
+        let change = self.recent.iter().rfind(|(_, item)| item.run() == run);
+        let is_at_rest =
+            !self.working.contains_key(&run) && change.is_none_or(|(_, item)| item.tombstone().is_none());
+        is_at_rest.then(|| Date::new(self.lineage(), change.map_or(self.floor, |&(revision, _)| revision)))
+    }
+
     /// Whether a copy at this position has all that the record leaves out.
     pub fn is_completed_by(&self, position: Option<Position>) -> bool {
         position.is_some_and(|it| it.has_reached(self.lineage(), self.floor))

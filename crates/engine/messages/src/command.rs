@@ -1,8 +1,8 @@
 //! What clients ask of the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Heads, Ticket, Witness};
-use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings, StopReason};
+use tidewarp_catalog::{Ticket, Witness};
+use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings, SettingsPatch, StopReason};
 use tidewarp_model::Scenario;
 
 /// Each is answered once its effect is in the record and on the disks, and each may safely be repeated.
@@ -25,10 +25,9 @@ pub enum Command {
     /// Carries on a run that is stopped, or changes the settings of one that is running, or the copies of one that has finished.
     Resume {
         run: RunId,
-        /// `None` keeps those of the last checkpoint.
-        settings: Option<Settings>,
-        /// If some of the settings are the run's own, their heads when they were read.
-        settings_as_of: Option<Heads>,
+        /// Just what the client named. Only the coordinator knows the rest.
+        #[serde(with = "tidewarp_format::tolerant")]
+        settings: SettingsPatch,
         /// Whether to compute again any pieces that have no copy left.
         recompute: bool,
         /// Machines that are gone for good, with whatever runs they held.
@@ -43,7 +42,11 @@ pub enum Command {
         after: Ticket,
     },
     /// Frees the disk space of a run that is finished or stopped, on every machine that is there or ever returns.
-    Delete { run: RunId },
+    Delete {
+        run: RunId,
+        /// It is refused if the run has had any command since, even one that changed nothing.
+        after: Ticket,
+    },
     /// Takes over another cluster's deletion. It is refused unless that covers the run as it is here.
     AdoptDeletion(Witness),
     /// Stops waiting for machines that are gone for good, with whatever runs only they held.

@@ -6,6 +6,8 @@ use tidewarp_checkpoint::{Address, RunId};
 /// A draining machine is given no tiles and no pieces, and its copies do not count. It still serves them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Draining {
+    /// Whether an operator has asked for it. An agent that is merely being stopped may be back, with all that its disk has.
+    pub is_for_good: bool,
     /// The hosts that run members of etcd, if it is one of them.
     pub voters: Vec<(Address, Vote)>,
     /// Whether it has been told that it can go. It may then vanish at any moment, so the drain is no longer refused.

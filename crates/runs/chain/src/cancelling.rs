@@ -12,7 +12,8 @@ use anyhow::Context;
 use tidewarp_client::{Agents, Error, Run};
 use tidewarp_results::{Folder, Writer};
 use tidewarp_run::FOLDER_INTERVAL;
-use tidewarp_run::distributed::block_on;
+use tidewarp_run::access::Access;
+use tidewarp_run::distributed::{Reminder, block_on, remind};
 use tidewarp_run::exit::{Exit, from_client};
 use tidewarp_run::interrupt::{Interrupt, REASON};
 use tidewarp_run::request::Engine;
@@ -77,7 +78,7 @@ impl Chain<'_> {
     pub fn cancel_in(
         folder: &Folder,
         reason: &str,
-        patience: Duration,
+        access: &Access,
         agents: impl FnOnce() -> anyhow::Result<Agents>,
     ) -> anyhow::Result<String> {
         let (began, was_at_work, path) = (Instant::now(), folder.is_in_use()?, folder.path().display());
@@ -87,7 +88,7 @@ impl Chain<'_> {
                 fs::write(folder.place(request_name()), reason)
                     .with_context(|| format!("cannot write in {path}"))?;
             }
-            if began.elapsed() > patience {
+            if began.elapsed() > access.wait {
                 return Err(Exit::Stopped.because(format!(
                     "the command in {path} has been asked to stop, and has not done so yet"
                 )));
@@ -95,6 +96,8 @@ impl Chain<'_> {
             sleep(FOLDER_INTERVAL);
         }
         if Self::has_finished_in(folder)? {
+            let own = Record::load(folder)?.own_left_with_agents(folder);
+            remind(&Self::request_of(folder)?.engine, access, &own, Reminder::Cancel { reason });
             return Ok("The work had already finished.".into());
         }
         // A command that was killed, or had lost touch, has left its runs going.

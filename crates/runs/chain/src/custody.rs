@@ -12,7 +12,7 @@ use tidewarp_checkpoint::{HistoryId, Outcome};
 use tidewarp_client::Error;
 use tidewarp_model::Scenario;
 use tidewarp_results::Folder;
-use tidewarp_run::distributed::{Cluster, Found, Start, remind};
+use tidewarp_run::distributed::{Cluster, Found, Reminder, Start, remind};
 use tidewarp_run::exit::from_client;
 use tidewarp_run::progress::note;
 use tidewarp_run::request::Engine;
@@ -162,6 +162,7 @@ impl Chain<'_> {
             let delete = if self.unconfirmed.contains(id) { Cluster::call_off } else { Cluster::delete };
             match delete(self.cluster()?, id.parse()?, &self.interrupt) {
                 Ok(()) | Err(Error::NotFound(_)) => {}
+                Err(refusal) if refusal.is_overtaken() => note_spared(id),
                 Err(_) => self.record.unwanted.push(id.into()),
             }
         }
@@ -181,11 +182,15 @@ impl Chain<'_> {
             }
         }
         while let Some(id) = self.record.unwanted.last() {
-            if let Err(error) = self.cluster()?.call_off(id.parse()?, &self.interrupt) {
-                note(format_args!(
-                    "warning: run {id} is no longer needed, but could not be deleted: {error}"
-                ));
-                break;
+            match self.cluster()?.call_off(id.parse()?, &self.interrupt) {
+                Ok(()) => {}
+                Err(refusal) if refusal.is_overtaken() => note_spared(id),
+                Err(error) => {
+                    note(format_args!(
+                        "warning: run {id} is no longer needed, but could not be deleted: {error}"
+                    ));
+                    break;
+                }
             }
             self.record.unwanted.pop();
         }
@@ -195,9 +200,8 @@ impl Chain<'_> {
     /// Leaves the last runs of a finished chain to its cluster's `--keep`. If an earlier command did, it says that they are still wanted.
     pub(crate) fn release_runs(&mut self) -> anyhow::Result<()> {
         if !self.record.holds_runs {
-            let left = self.record.left_with_agents(&self.folder);
-            let own = left.iter().filter(|&id| !self.is_new && !self.record.shared.contains(id));
-            remind(&self.request.engine, &self.access, &Vec::from_iter(own.flat_map(|id| id.parse())));
+            let own = if self.is_new { Vec::new() } else { self.record.own_left_with_agents(&self.folder) };
+            remind(&self.request.engine, &self.access, &own, Reminder::Resumption);
             return Ok(());
         }
         self.record.unwanted.extend(std::mem::take(&mut self.record.begun).values().map(ToString::to_string));
@@ -209,4 +213,11 @@ impl Chain<'_> {
         self.record.holds_runs = !self.record.unwanted.is_empty();
         self.save()
     }
+}
+
+/// To try again with a new ticket would undo the command that has overtaken the deletion.
+fn note_spared(id: &str) {
+    note(format_args!(
+        "warning: run {id} is no longer needed, but stays since it has just had another command; `tidewarp delete` frees it"
+    ));
 }

@@ -182,6 +182,12 @@ impl Record {
         self.runs.iter().filter(is_left).map(|it| it.held_id().into()).collect()
     }
 
+    /// Without those that it shares with another folder.
+    pub fn own_left_with_agents(&self, chain: &Folder) -> Vec<RunId> {
+        let left = self.left_with_agents(chain);
+        left.iter().filter(|&id| !self.shared.contains(id)).flat_map(|id| id.parse()).collect()
+    }
+
     /// The unfinished runs that may have been submitted. Each has a folder of its name from before then.
     pub fn under_way(&self, chain: &Folder) -> anyhow::Result<BTreeMap<String, RunId>> {
         let mut paths = chain.list("")?;

@@ -359,6 +359,7 @@ impl<'a> Chain<'a> {
         }
         let mut cluster = Cluster::reach(&self.request.engine, &self.folder, &self.access)?;
         cluster.job.settings.held = self.is_on_cluster();
+        cluster.job.asked.held = self.is_on_cluster().then_some(true);
         cluster.serve_page(None);
         Ok(self.cluster.get_or_init(|| cluster.into()))
     }

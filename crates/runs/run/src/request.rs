@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tidewarp_checkpoint::{HistoryId, Lineage, RunId, Settings};
-use tidewarp_client::{KnownCluster, SettingsPatch};
+use tidewarp_checkpoint::{HistoryId, Lineage, RunId, Settings, SettingsPatch};
+use tidewarp_client::KnownCluster;
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Needs, Writer, hex};
 
@@ -63,17 +63,9 @@ pub struct Job {
     pub run: RunId,
     #[serde(with = "tidewarp_format::tolerant")]
     pub settings: Settings,
-    /// Whether this command decides them: it was given `--copies`, or the agents are its own.
+    /// Those that this command names. A resumption sends no others, since the run may have been given new ones by other ways than its folder.
     #[serde(skip)]
-    pub asks_for_copies: bool,
-}
-
-impl Job {
-    /// For a resumption. The run may have been given more copies by other ways than its folder.
-    pub fn patch(&self) -> SettingsPatch {
-        let all = SettingsPatch::of(&self.settings);
-        if self.asks_for_copies { all } else { all.without_copies() }
-    }
+    pub asked: SettingsPatch,
 }
 
 impl Engine {

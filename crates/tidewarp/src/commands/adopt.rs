@@ -43,6 +43,7 @@ pub fn adopt(options: &Options) -> anyhow::Result<()> {
         }
         if !options.json {
             runs.iter().try_for_each(|run| say(describe(run)))?;
+            whereabouts(&runs).into_iter().try_for_each(say)?;
         }
         deletions = runs.iter().filter(|it| it.adoption == Adoption::DeletedThere).count();
         match source {
@@ -70,7 +71,7 @@ pub fn adopt(options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn describe(ForeignRun { from, run, adoption, machines }: &ForeignRun) -> String {
+fn describe(ForeignRun { from, run, adoption, machines, .. }: &ForeignRun) -> String {
     let standing = match adoption {
         Adoption::Waiting => "can be taken",
         Adoption::Adopted => "is here already",
@@ -79,6 +80,23 @@ fn describe(ForeignRun { from, run, adoption, machines }: &ForeignRun) -> String
         Adoption::DeletedThere => "will be deleted",
     };
     format!("{run}  from {from}  {standing:15}  on {}", machines.join(", "))
+}
+
+/// A line for each of the folders' names. A backup may look just like the folder that is served, so nobody must have to guess.
+fn whereabouts(runs: &[ForeignRun]) -> Vec<String> {
+    let mut holders = BTreeMap::<_, BTreeSet<&str>>::new();
+    for ForeignRun { from, folders, .. } in runs {
+        for (machine, name) in folders.iter().flat_map(|(at, names)| names.iter().map(move |it| (at, it))) {
+            holders.entry((from, name)).or_default().insert(machine);
+        }
+    }
+    let describe = |((from, name), machines)| {
+        let machines = Vec::from_iter(machines).join(", ");
+        format!(
+            "The runs of {from} are in the folder `{name}` at {machines}, where another folder is in use."
+        )
+    };
+    holders.into_iter().map(describe).collect()
 }
 
 /// A line for each cluster that has runs to adopt.

@@ -1,8 +1,9 @@
 use std::time::Instant;
 
+use tidewarp_checkpoint::RunId;
 use tidewarp_client::{Error, Run};
 use tidewarp_results::Folder;
-use tidewarp_run::distributed::block_on;
+use tidewarp_run::distributed::{Reminder, block_on, remind};
 use tidewarp_run::exit::{Exit, from_client};
 use tidewarp_run::progress::say;
 use tidewarp_run::request::{Engine, Request};
@@ -21,31 +22,47 @@ pub struct Options {
 
 pub fn cancel(options: &Options) -> anyhow::Result<()> {
     if let Some(folder) = options.target.chain() {
-        return say(Chain::cancel_in(&folder, &options.reason, options.target.patience(), || {
+        return say(Chain::cancel_in(&folder, &options.reason, options.target.access(), || {
             options.target.agents()
         })?);
     }
     loop {
-        let said = block_on(options.target.ask(Doubt::Refuse, async |place| match place {
+        let outcome = block_on(options.target.ask(Doubt::Refuse, async |place| match place {
             Place::Agents(run) => cancel_run(&run, options).await.map(Some),
-            Place::Folder(folder) => Ok(has_ended(&folder)?.then(|| "The run had already ended.".into())),
+            Place::Folder(folder) => Ok(has_ended(&folder)?.then_some(Outcome::HadEnded(folder))),
             Place::Submitting(folder, run) => call_off(&folder, &run, options).await,
         }))?;
-        match said {
-            Some(said) => return say(said + wait_for_command(options)?),
-            None => std::thread::sleep(FOLDER_INTERVAL),
-        }
+        let said = match outcome {
+            Some(Outcome::Stopped(run)) => format!("Run {run} is no longer running. What it saved is kept."),
+            Some(Outcome::HadEnded(folder)) => {
+                let (engine, reason) = (Request::load(&folder)?.engine, &options.reason);
+                let runs = Vec::from_iter(engine.job().map(|job| job.run));
+                remind(&engine, options.target.access(), &runs, Reminder::Cancel { reason });
+                "The run had already ended.".into()
+            }
+            None => {
+                std::thread::sleep(FOLDER_INTERVAL);
+                continue;
+            }
+        };
+        return say(said + wait_for_command(options)?);
     }
 }
 
-async fn cancel_run(run: &Run, options: &Options) -> anyhow::Result<String> {
+enum Outcome {
+    Stopped(RunId),
+    /// Its folder says so, and no agent has been asked.
+    HadEnded(Folder),
+}
+
+async fn cancel_run(run: &Run, options: &Options) -> anyhow::Result<Outcome> {
     match run.cancel(&options.reason).await {
         // Local agents were started by a command that came before this one, though its resumption may reach them later.
         Err(Error::Refused(_)) if has_own_agents(&options.target)? => run.cancel(&options.reason).await,
         answer => answer,
     }
     .map_err(from_client)?;
-    Ok(stopped(run))
+    Ok(Outcome::Stopped(run.id))
 }
 
 fn has_own_agents(target: &Target) -> anyhow::Result<bool> {
@@ -55,20 +72,16 @@ fn has_own_agents(target: &Target) -> anyhow::Result<bool> {
 }
 
 /// A cluster may keep a submission waiting for machines. A local one is soon saved, and is cancelled then.
-async fn call_off(folder: &Folder, run: &Run, options: &Options) -> anyhow::Result<Option<String>> {
+async fn call_off(folder: &Folder, run: &Run, options: &Options) -> anyhow::Result<Option<Outcome>> {
     if !matches!(Request::load(folder)?.engine, Engine::Cluster { .. }) {
         return Ok(None);
     }
     match run.cancel(&options.reason).await {
-        Ok(()) => Ok(Some(stopped(run))),
+        Ok(()) => Ok(Some(Outcome::Stopped(run.id))),
         // The submission has yet to arrive.
         Err(Error::NotFound(_)) => Ok(None),
         Err(failure) => Err(from_client(failure)),
     }
-}
-
-fn stopped(run: &Run) -> String {
-    format!("Run {} is no longer running. What it saved is kept.", run.id)
 }
 
 /// A local run has no agents just after it starts, when they are waited for, and just before it ends.

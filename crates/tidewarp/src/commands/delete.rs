@@ -33,13 +33,15 @@ pub fn delete(options: &Options) -> anyhow::Result<()> {
             Ok((Run { agents: options.agents.reach(target)?, id }, target.and_then(folder_named)))
         };
         let runs = options.runs.iter().map(reach).collect::<anyhow::Result<Vec<_>>>()?;
+        let mut tickets = Vec::new();
         for (run, folder) in &runs {
+            tickets.push(run.ticket().await.map_err(from_client)?);
             if let Some(folder) = folder {
                 check_nothing_is_lost(run, folder).await?;
             }
         }
-        for (run, _) in runs {
-            run.delete().await.map_err(from_client)?;
+        for ((run, _), ticket) in runs.iter().zip(&tickets) {
+            run.delete(ticket).await.map_err(from_client)?;
             say(format_args!(
                 "Run {} is deleted. Machines that are away will free its space when they return.",
                 run.id

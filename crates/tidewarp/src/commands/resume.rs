@@ -4,7 +4,7 @@ use std::sync::Arc;
 use tidewarp_chain::Resumption;
 use tidewarp_checkpoint::StopReason;
 use tidewarp_results::{Folder, State, Writer};
-use tidewarp_run::distributed::{Cluster, Start, local_files, remind};
+use tidewarp_run::distributed::{Cluster, Reminder, Start, local_files, remind};
 use tidewarp_run::earlier_runs::with_attached_runs;
 use tidewarp_run::exit::{Exit, from_client};
 use tidewarp_run::finish::{Stopwatch, finish, tell_of_set_aside};
@@ -64,9 +64,8 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
         if Chain::has_finished_in(&folder)? && !options.recompute {
             options.check_finished(&request.engine)?;
         }
-        let copies = request.engine.copies();
+        let has_new_copies = options.may_change_copies(&request.engine);
         options.amend(&mut request.engine, &folder)?;
-        let has_new_copies = request.engine.copies() != copies;
         let (outputs, Options { recompute, dead, access, report, unattended, .. }) =
             (C::chain_outputs(&folder)?, options);
         let resumption = Resumption { recompute, dead, has_new_copies };
@@ -133,7 +132,7 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
     if whole.is_some() {
         options.check_finished(&request.engine)?;
     }
-    let has_new_copies = options.engine.copies.is_some_and(|copies| Some(copies) != request.engine.copies());
+    let has_new_copies = options.may_change_copies(&request.engine);
     let has_errand = !options.dead.is_empty() || (options.recompute || has_new_copies) && is_on_cluster;
     // A folder that is whole needs no agents, and may be far from them by now.
     if whole.is_none() || has_errand || !options.access.cluster.is_empty() {
@@ -181,7 +180,7 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
                 request.save(&folder, models)?;
             }
         } else if let Some(job) = request.engine.job() {
-            remind(&request.engine, &options.access, &[job.run]);
+            remind(&request.engine, &options.access, &[job.run], Reminder::Resumption);
         }
         return Ok(());
     }
@@ -242,6 +241,13 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
 }
 
 impl Options {
+    /// A cluster's run may have been given other copies by other ways than its folder, so only the cluster can tell.
+    fn may_change_copies(&self, engine: &Engine) -> bool {
+        let is_on_cluster = matches!(engine, Engine::Cluster { .. });
+        let differ = |copies| engine.copies().is_some_and(|recorded| recorded != copies);
+        self.engine.copies.is_some_and(|copies| is_on_cluster || differ(copies))
+    }
+
     fn check_finished(&self, engine: &Engine) -> anyhow::Result<()> {
         match engine.job() {
             Some(job) => {
@@ -273,13 +279,13 @@ impl Options {
             Engine::Sequential => self.engine.check_sequential()?,
             Engine::Local { machines, job } => {
                 job.settings = self.engine.settings(&job.settings)?;
-                job.asks_for_copies = true;
                 let with_data = local_files::agents_with_data(folder).map_err(Exit::BadInput.mark())?;
                 *machines = self.engine.machines_again(&mut job.settings, *machines, with_data)?;
+                job.asked = self.engine.asked(&job.settings);
             }
             Engine::Cluster { urls, known, credentials, job } => {
                 job.settings = self.engine.cluster_settings(&job.settings)?;
-                job.asks_for_copies = self.engine.copies.is_some();
+                job.asked = self.engine.asked(&job.settings);
                 *credentials = access.credentials(Some(credentials))?;
                 if !access.cluster.is_empty() {
                     urls.clone_from(&access.cluster);

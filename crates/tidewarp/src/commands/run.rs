@@ -159,7 +159,7 @@ impl Launcher {
         let mut job = Job {
             run: RunId(RandomState::new().hash_one(())),
             settings: engine.settings(&Settings::default())?,
-            asks_for_copies: engine.copies.is_some(),
+            asked: engine.patch(),
         };
         if self.sequential {
             engine.check_sequential().map(|()| Engine::Sequential)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantNames;
-use tidewarp_checkpoint::{Pacing, Settings};
+use tidewarp_checkpoint::{Pacing, Settings, SettingsPatch};
 use tidewarp_run::distributed::local_files::MOST_AGENTS;
 use tidewarp_run::exit::Exit;
 use tidewarp_run::models::AnyModel;
@@ -84,28 +84,38 @@ pub struct EngineOptions {
 }
 
 impl EngineOptions {
+    /// Just those that were given, but for `--machines`, whose meaning depends on where the run is.
+    pub(crate) fn patch(&self) -> SettingsPatch {
+        SettingsPatch {
+            workers: self.workers.map(Some),
+            machines: None,
+            runs_at_once: self.runs_at_once.map(Some),
+            balancer: self.balancer,
+            placement: self.placement,
+            cell: self.cell.map(Some),
+            memory: self.memory.map(|size| size.as_u64()),
+            copies: self.copies,
+            checkpoint_interval: self.checkpoint_interval.map(Some),
+            worker_timeout: self.worker_timeout,
+            patience: self.patience,
+            pacing: self.pacing,
+            step: self.step.map(Some),
+            lead: self.lead.map(Some),
+            churn: self.churn,
+            churn_interval: self.churn_interval,
+            trace: self.trace.then_some(true),
+            held: None,
+            priority: self.priority,
+        }
+    }
+
+    /// The same with `--machines`, given the settings that these options have led to.
+    pub(crate) fn asked(&self, settings: &Settings) -> SettingsPatch {
+        SettingsPatch { machines: self.machines.map(|_| settings.machines), ..self.patch() }
+    }
+
     pub fn settings(&self, base: &Settings) -> anyhow::Result<Settings> {
-        let settings = Settings {
-            workers: self.workers.or(base.workers),
-            machines: base.machines,
-            runs_at_once: self.runs_at_once.or(base.runs_at_once),
-            balancer: self.balancer.unwrap_or(base.balancer),
-            placement: self.placement.unwrap_or(base.placement),
-            cell: self.cell.or(base.cell),
-            memory: self.memory.map_or(base.memory, |size| size.as_u64()),
-            copies: self.copies.unwrap_or(base.copies),
-            checkpoint_interval: self.checkpoint_interval.or(base.checkpoint_interval),
-            worker_timeout: self.worker_timeout.unwrap_or(base.worker_timeout),
-            patience: self.patience.unwrap_or(base.patience),
-            pacing: self.pacing.unwrap_or(base.pacing),
-            step: self.step.or(base.step),
-            lead: self.lead.or(base.lead),
-            churn: self.churn.unwrap_or(base.churn),
-            churn_interval: self.churn_interval.unwrap_or(base.churn_interval),
-            trace: self.trace || base.trace,
-            held: base.held,
-            priority: self.priority.unwrap_or(base.priority),
-        };
+        let settings = self.patch().laid_over(base);
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
         let lead_is_void = match settings.pacing {
             Pacing::Adaptive => false,

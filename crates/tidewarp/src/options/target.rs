@@ -167,6 +167,10 @@ impl Target {
         self.agents.reach(self.target.as_deref())
     }
 
+    pub fn access(&self) -> &Access {
+        &self.agents.access
+    }
+
     /// What `--wait` gives.
     pub fn patience(&self) -> Duration {
         self.agents.access.wait

@@ -2,7 +2,7 @@
 
 use tidewarp_agent::RunList;
 use tidewarp_catalog::Item;
-use tidewarp_checkpoint::{Address, Lineage, Manifest, RunId, manifest_name};
+use tidewarp_checkpoint::{Address, Lineage, Manifest, RunId, SettingsPatch, manifest_name};
 use tidewarp_coordinator::{Census, NoAnswer, Record};
 use tidewarp_messages::{Command, Refusal};
 
@@ -44,7 +44,11 @@ impl World<'_> {
             copies = copies.min(self.machines.iter().filter(|it| has_manifest(it)).count());
         }
         let wanted = match command {
-            Command::Resume { settings: Some(settings), .. } if self.is_running() => settings.copies as usize,
+            &Command::Resume { settings: SettingsPatch { copies: Some(copies), .. }, .. }
+                if self.is_running() =>
+            {
+                copies as usize
+            }
             _ => *self.copies_of(run).start(),
         };
         assert!(copies >= wanted, "a command was confirmed, but is on {copies} disks");

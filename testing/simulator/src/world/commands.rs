@@ -2,15 +2,16 @@
 //!
 //! 1. An acknowledged cancel holds, unless a resumption's client may have seen it.
 //! 2. An acknowledged resumption is undone by no cancel that came before it.
-//! 3. Acknowledged settings hold, unless other settings were given with a later ticket.
+//! 3. An acknowledged setting holds, unless a command with a later ticket has named it.
 //! 4. A command is called overtaken only if another has had the chance.
+//! 5. A deletion undoes no acknowledged command whose ticket is later than its own.
 //!
 //! They hold under the record that acknowledged the command, and under any later one whose list is complete.
 
 use std::collections::BTreeMap;
 
 use tidewarp_catalog::{Decisions, Entry, Item, Ticket};
-use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, Settings, StopReason};
+use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, SettingsPatch, StopReason};
 use tidewarp_coordinator::{Census, Record};
 use tidewarp_messages::{Command, Refusal};
 
@@ -19,7 +20,7 @@ use super::World;
 pub const NO_TICKET: Ticket = Ticket(0);
 
 /// Counts the readings, arrivals and answers of all commands.
-type Moment = u64;
+pub type Moment = u64;
 
 #[derive(Default)]
 pub struct Commands {
@@ -54,7 +55,7 @@ struct Given {
 enum Wish {
     Cancel,
     /// A resumption, or a submission with a ticket.
-    Go(Option<Settings>),
+    Go(SettingsPatch),
 }
 
 fn ticket_of(command: &Command) -> Option<Ticket> {
@@ -66,6 +67,10 @@ fn ticket_of(command: &Command) -> Option<Ticket> {
 }
 
 impl Given {
+    fn patch(&self) -> Option<&SettingsPatch> {
+        if let Wish::Go(patch) = &self.wish { Some(patch) } else { None }
+    }
+
     fn may_have_seen(&self, other: &Self) -> bool {
         self.first_arrival.is_some() && other.first_arrival.is_some_and(|then| then < self.read)
     }
@@ -76,6 +81,15 @@ impl Given {
 }
 
 impl Commands {
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+
+    /// Whether this record has acknowledged a command whose ticket was read after that moment.
+    pub fn has_acknowledged_since(&self, run: RunId, moment: Moment, lineage: Lineage) -> bool {
+        self.of(run).any(|it| it.read > moment && it.acknowledged.is_some_and(|(_, by)| by == lineage))
+    }
+
     pub fn writes_before(&self, ticket: Ticket) -> usize {
         self.given[&ticket].writes
     }
@@ -128,7 +142,7 @@ impl World<'_> {
                 (*run, Wish::Go(settings.clone()), after)
             }
             Command::Submit { history, after: Some(after @ NO_TICKET), .. } => {
-                (history.run, Wish::Go(None), after)
+                (history.run, Wish::Go(SettingsPatch::default()), after)
             }
             _ => return Some(command),
         };
@@ -155,7 +169,7 @@ impl World<'_> {
         Some(command)
     }
 
-    fn decisions_by_the_agents(&self, record: &Record, run: RunId) -> Option<Decisions> {
+    pub(super) fn decisions_by_the_agents(&self, record: &Record, run: RunId) -> Option<Decisions> {
         self.machines.iter().find_map(|it| it.agent.as_ref()?.state.decisions(record, run).ok())
     }
 
@@ -251,6 +265,7 @@ impl World<'_> {
             let is_complete = record.census == Census::Complete && self.has_heard_all(record);
             is_own(it) || (it.acknowledged.is_some() && is_complete && self.disks_harmed_since(it) <= 1)
         };
+        self.check_deletions_are_ordered(record);
         for entry in record.runs.entries() {
             let run = entry.run();
             self.check_none_is_dropped(entry, record);
@@ -271,23 +286,26 @@ impl World<'_> {
                 );
             }
 
-            let has_settings = |it: &&Given| matches!(it.wish, Wish::Go(Some(_)));
-            for given in commands.of(run).filter(has_settings).filter(|it| is_owed(it)) {
-                let Wish::Go(Some(settings)) = &given.wish else { unreachable!() };
+            let patches_since = |moment| {
+                let arrived = commands.of(run).filter(|it| it.first_arrival.is_some() && it.read > moment);
+                Vec::from_iter(arrived.filter_map(Given::patch))
+            };
+            self.check_only_named_settings_change(entry, &patches_since(0));
+            for (given, patch) in
+                commands.of(run).filter(|it| is_owed(it)).filter_map(|it| Some((it, it.patch()?)))
+            {
                 // One that asked for what the run had already may be answered after a later one was read.
-                let is_later = |it: &Given| it.first_arrival.is_some() && it.read > given.read;
-                if commands.of(run).filter(has_settings).any(is_later) {
-                    continue;
-                }
+                let later = patches_since(given.read);
                 assert!(
-                    entry.demand.copies >= settings.copies,
+                    Some(entry.demand.copies) >= patch.copies || later.iter().any(|it| it.copies.is_some()),
                     "a run has lost the copies that it was given"
                 );
-                // A finished run takes only the copies.
-                let has_finished = self.checker.manifests_of(run).any(|it| it.is_final());
-                let is_tuned = has_finished || entry.settings().is_none_or(|it| it == *settings);
                 assert!(
-                    !is_ordered(given) || (entry.demand.copies == settings.copies && is_tuned),
+                    entry.is_held() || patch.held != Some(true) || later.iter().any(|it| it.held.is_some()),
+                    "a run has lost its hold"
+                );
+                assert!(
+                    !is_ordered(given) || self.shows(entry, patch, &later),
                     "earlier settings have come back"
                 );
             }

@@ -1,14 +1,17 @@
 //! A user who deletes runs, and what that is owed: the deletion is on the disks when it is acknowledged, the run does not
-//! come back, and in the end no machine has any of its files. One that is refused leaves no trace.
+//! come back, and in the end no machine has any of its files. One that is refused leaves no trace, and one that is held up
+//! undoes no later command.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_agent::{AgentInput, RunList};
+use tidewarp_catalog::Ticket;
 use tidewarp_checkpoint::{Disk, RunId};
 use tidewarp_coordinator::{Census, Record};
 use tidewarp_messages::{Command, Refusal};
 
+use super::commands::Moment;
 use super::machine::{Machine, MachineId};
 use super::sharing::settings_of;
 use super::stops::SETTLING;
@@ -28,10 +31,19 @@ pub struct Deletions {
     requests: u64,
     /// By request, until that is answered.
     in_flight: BTreeMap<u64, RunId>,
-    /// When each is to be sent again.
-    unanswered: BTreeMap<RunId, Duration>,
+    unanswered: BTreeMap<RunId, Deletion>,
+    /// When the latest ticket was read that has been sent with a deletion of each run.
+    tickets_read: BTreeMap<RunId, Moment>,
     /// In order.
     pub acknowledged: Vec<RunId>,
+}
+
+struct Deletion {
+    next_send: Duration,
+    /// With the moment of its reading.
+    ticket: Option<(Ticket, Moment)>,
+    /// If so, its user has moved on, and does not give it again once it is overtaken.
+    is_held_up: bool,
 }
 
 impl Deletions {
@@ -41,25 +53,51 @@ impl Deletions {
 }
 
 impl World<'_> {
-    pub(super) fn delete_some_run(&mut self) {
+    /// Its ticket is read at once, though it may be held up before it is first sent.
+    pub(super) fn delete_some_run(&mut self, first_send: Duration) {
         let others = self.checker.acknowledged.iter().copied().filter(|&run| run != RUN);
         if let Some(run) = self.rng.pick_any(others) {
-            self.deletions.asked.insert(run);
-            self.deletions.unanswered.insert(run, self.now);
+            let (ticket, is_held_up) = (self.ticket_to_delete(run), first_send > self.now);
+            self.deletions.unanswered.insert(run, Deletion { next_send: first_send, ticket, is_held_up });
             self.review_deletions();
         }
     }
 
+    fn ticket_to_delete(&self, run: RunId) -> Option<(Ticket, Moment)> {
+        let seen = self.decisions_by_the_agents(self.register.record.as_ref()?, run)?;
+        Some((seen.ticket(0), self.checker.commands.now()))
+    }
+
+    /// Called as a swap takes effect.
+    pub(super) fn check_deletions_are_ordered(&self, record: &Record) {
+        for (&run, &read) in &self.deletions.tickets_read {
+            let is_new = record.runs.is_deleted(run) && !self.deletions.recorded.contains(&run);
+            assert!(
+                !is_new || !self.checker.commands.has_acknowledged_since(run, read, record.lineage()),
+                "a deletion that was held up has undone a later command"
+            );
+        }
+    }
+
     pub(super) fn review_deletions(&mut self) {
-        let due = self.deletions.unanswered.iter().find(|&(_, &due)| self.now >= due).map(|(&run, _)| run);
-        let Some((run, life)) = due.and_then(|run| Some((run, self.find_coordinator()?))) else { return };
+        let due = self.deletions.unanswered.iter().find(|(_, it)| self.now >= it.next_send);
+        let Some((&run, &Deletion { ticket, is_held_up, .. })) = due else { return };
+        let ticket = ticket.or_else(|| self.ticket_to_delete(run));
+        let Some((life, (after, read))) = self.find_coordinator().zip(ticket) else { return };
+        self.deletions.tickets_read.entry(run).and_modify(|it| *it = read.max(*it)).or_insert(read);
         let request = DELETION_REQUEST + self.deletions.requests;
         self.deletions.requests += 1;
         self.deletions.asked.insert(run);
         self.deletions.in_flight.insert(request, run);
-        self.deletions.unanswered.insert(run, self.now + RESEND_INTERVAL);
+        self.deletions
+            .unanswered
+            .insert(run, Deletion { next_send: self.now + RESEND_INTERVAL, ticket, is_held_up });
         self.narrate(format_args!("request {request} to m{}: delete {run}", life.machine));
-        self.tell(Duration::ZERO, life, AgentInput::Command { request, command: Command::Delete { run } });
+        self.tell(
+            Duration::ZERO,
+            life,
+            AgentInput::Command { request, command: Command::Delete { run, after } },
+        );
     }
 
     pub(super) fn hear_of_deletion(&mut self, request: u64, result: &Result<(), Refusal>) {
@@ -80,8 +118,15 @@ impl World<'_> {
                 self.deletions.acknowledged.push(run);
                 self.mark(Mark::Deleted);
             }
+            Err(Refusal::Overtaken(_))
+                if self.deletions.unanswered.get(&run).is_some_and(|it| !it.is_held_up) =>
+            {
+                self.deletions.unanswered.entry(run).and_modify(|it| it.ticket = None);
+                return;
+            }
             // A request that is still on its way may yet be carried out, and one that a lost record held may have been.
-            Err(Refusal::Unfinished(_) | Refusal::UnknownRun(_)) => {
+            Err(refusal @ (Refusal::Unfinished(_) | Refusal::UnknownRun(_) | Refusal::Overtaken(_))) => {
+                self.mark_times(Mark::LateDeletionRefused, matches!(refusal, Refusal::Overtaken(_)).into());
                 let Deletions { asked, recorded, in_flight, .. } = &mut self.deletions;
                 if !recorded.contains(&run) && !in_flight.values().any(|&other| other == run) {
                     asked.remove(&run);

@@ -13,7 +13,7 @@ use crate::{Fault, Mark};
 impl World<'_> {
     pub(super) fn drain(&mut self, id: MachineId, until: Duration) {
         if let Some(life) = self.machines[id].life() {
-            self.tell(Duration::ZERO, life, AgentInput::Drain { voters: Vec::new() });
+            self.tell(Duration::ZERO, life, AgentInput::Drain { voters: Vec::new(), is_for_good: true });
             self.tell(until - self.now, life, AgentInput::Undrain);
         }
     }

@@ -64,6 +64,7 @@ impl World<'_> {
         let lengths = self.rng.pick(match fault {
             Fault::LongAbsence | Fault::DeadlyRun => &[(60_000, 70_000)],
             Fault::Drain => &[(1, 300), (2000, 8000), (8000, 20_000), (8000, 20_000)],
+            Fault::HeldUpDeletion => &[(1, 300), (2000, 8000), (8000, 20_000)],
             Fault::Blackout(_) => &[(2000, 8000), (8000, 20_000), (8000, 70_000)],
             Fault::DyingWorkers | Fault::HungDisk | Fault::StarvedWorker | Fault::StarvedMachine => {
                 &[(300, 4000), (2000, 20_000), (45_000, 70_000)]
@@ -278,6 +279,14 @@ impl World<'_> {
                 self.hold_up_a_command();
                 return Vec::new();
             }
+            Fault::ResumeWithFewSettings => {
+                self.resume_with_few_settings();
+                return Vec::new();
+            }
+            Fault::HeldUpDeletion => {
+                self.delete_some_run(until);
+                return Vec::new();
+            }
             Fault::CommandArrives => {
                 self.release_held_up_commands();
                 return Vec::new();
@@ -292,7 +301,7 @@ impl World<'_> {
             }
             Fault::DeadlyRun | Fault::Deletion => {
                 if fault == Fault::Deletion {
-                    self.delete_some_run()
+                    self.delete_some_run(self.now)
                 } else {
                     self.submit_deadly_run(until)
                 }

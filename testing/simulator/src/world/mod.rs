@@ -24,6 +24,7 @@ mod quiet;
 mod register;
 mod relays;
 mod removals;
+mod settings;
 mod sharing;
 mod sickness;
 mod situations;

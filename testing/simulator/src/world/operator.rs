@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewarp_agent::AgentInput;
 use tidewarp_catalog::Ticket;
 use tidewarp_checkpoint::{
-    Address, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
+    Address, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, SettingsPatch, StopReason, manifest_name,
 };
 use tidewarp_coordinator::Census;
 use tidewarp_messages::{Command, Refusal};
@@ -92,9 +92,11 @@ impl Operator {
     }
 
     fn note_settings(&mut self, command: &Command) {
-        if let Command::Resume { settings: Some(settings), .. } = command {
-            self.limits_given.push(settings.most_runs_at_once());
-            self.copies_given.insert(settings.copies);
+        // A patch that names the copies names all that bears on the limit too.
+        if let Command::Resume { settings: patch @ SettingsPatch { copies: Some(copies), .. }, .. } = command
+        {
+            self.limits_given.push(patch.laid_over(&Settings::default()).most_runs_at_once());
+            self.copies_given.insert(*copies);
             self.copies_confirmed = None;
         }
     }
@@ -117,8 +119,14 @@ pub fn cancellation(run: RunId) -> Command {
     Command::Cancel { run, reason: CANCELLED.into(), after: NO_TICKET }
 }
 
+/// If it has settings, it names all of them but the hold.
 pub fn resumption(run: RunId, settings: Option<Settings>, recompute: bool) -> Command {
-    Command::Resume { run, settings, settings_as_of: None, recompute, dead: Vec::new(), after: NO_TICKET }
+    let patch = settings.as_ref().map(SettingsPatch::of).unwrap_or_default();
+    patching(run, SettingsPatch { held: None, ..patch }, recompute)
+}
+
+fn patching(run: RunId, settings: SettingsPatch, recompute: bool) -> Command {
+    Command::Resume { run, settings, recompute, dead: Vec::new(), after: NO_TICKET }
 }
 
 impl World<'_> {
@@ -191,6 +199,11 @@ impl World<'_> {
     pub(super) fn resume_with_other_copies(&mut self) {
         let copies = self.plan.copies_instead(&mut self.rng);
         self.give(resumption(RUN, Some(Settings { copies, ..self.plan.settings.clone() }), false));
+    }
+
+    pub(super) fn resume_with_few_settings(&mut self) {
+        let patch = self.draw_patch();
+        self.give(patching(RUN, patch, false));
     }
 
     /// The fewest and the most copies that the run may now be meant to have. A new record may find an old disk's settings.
@@ -308,8 +321,8 @@ impl World<'_> {
                 if result.is_ok() {
                     self.check_acknowledgement(&command);
                     self.operator.has_given_one_up = false;
-                    if let Command::Resume { settings: Some(settings), .. } = &command {
-                        self.operator.copies_confirmed = Some(settings.copies);
+                    if let Command::Resume { settings, .. } = &command {
+                        self.operator.copies_confirmed = settings.copies.or(self.operator.copies_confirmed);
                     }
                     let is_of_run =
                         matches!(command, Command::Cancel { run: RUN, .. } | Command::Resume { .. });

@@ -3,8 +3,9 @@
 use std::num::NonZero;
 
 use tidewarp_simulator::{
-    Campaign, Ending, FIRST_SEED_OF_CLOCKS, FIRST_SEED_OF_DRAINS, FIRST_SEED_OF_SMALL_RUNS, FULL_SIZE_EVERY,
-    Fault, LAST_PINNED_SEED, Mark, Plan, Stop, Unscripted, simulate, try_seed,
+    Campaign, Ending, FIRST_SEED_OF_CLOCKS, FIRST_SEED_OF_DRAINS, FIRST_SEED_OF_SETTINGS,
+    FIRST_SEED_OF_SMALL_RUNS, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Mark, Plan, Stop, Unscripted,
+    simulate, try_seed,
 };
 
 fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
@@ -80,6 +81,14 @@ fn machines_are_released_only_once_all_that_was_offered_has_its_copies() {
 fn wrong_clocks_break_no_promise() {
     let campaign = pass(FIRST_SEED_OF_CLOCKS..FIRST_SEED_OF_CLOCKS + 300);
     for mark in [Mark::CancelConfirmed, Mark::LateCommandRefused, Mark::RecordRestored, Mark::GuestUnheard] {
+        assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
+    }
+}
+
+#[test]
+fn settings_change_only_as_they_are_named_and_deletions_keep_their_order() {
+    let campaign = pass(FIRST_SEED_OF_SETTINGS..FIRST_SEED_OF_SETTINGS + 100);
+    for mark in [Mark::Struck(Fault::ResumeWithFewSettings), Mark::LateDeletionRefused, Mark::Deleted] {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
     }
 }

@@ -32,6 +32,8 @@ struct Found {
     run: RunId,
     scenario: u64,
     machines: Vec<Address>,
+    /// See [`ForeignRun::folders`].
+    folders: BTreeMap<Address, Vec<String>>,
     /// An error if the cluster cannot yet tell whether the id is taken.
     adoption: Result<Adoption, NoAnswer>,
     /// If this cluster has a run with its id and its scenario.
@@ -81,11 +83,12 @@ fn name_of(owner: Owner) -> String {
 }
 
 fn describe(found: Vec<Found>) -> Response {
-    let describe = |Found { from, run, machines, adoption, .. }| ForeignRun {
+    let describe = |Found { from, run, machines, folders, adoption, .. }| ForeignRun {
         from: name_of(from),
         run: run.to_string(),
         adoption: adoption.unwrap_or(Adoption::Waiting),
         machines,
+        folders,
     };
     Json(Vec::from_iter(found.into_iter().filter(|it| it.is_listed).map(describe))).into_response()
 }
@@ -215,7 +218,7 @@ impl Api {
     }
 
     async fn machines(&self) -> Result<Attendance, Failure> {
-        let machines = self.context.agent.inspect(Agent::machines).await;
+        let machines = self.as_coordinator(Agent::machines).await?;
         machines.ok_or_else(|| Failure::unsure("the coordinator has yet to hear from the machines"))
     }
 
@@ -238,6 +241,7 @@ impl Api {
         let mut decisions = BTreeMap::<_, Decisions>::new();
         let (mut deletions, mut witnesses) = (BTreeMap::<_, Deletion>::new(), Vec::new());
         let (mut inherited, mut deleted, mut retired) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        let mut folders = BTreeMap::new();
         for (machine, portions) in answers.await? {
             // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
             for (portion, parent) in portions.iter().filter_map(|it| Some((it, Some(it.parent?)))) {
@@ -247,6 +251,7 @@ impl Api {
                 );
             }
             for portion in portions {
+                folders.insert((portion.owner, machine.clone()), portion.folders);
                 retired.extend(portion.retired);
                 for (history, known) in &portion.decisions {
                     decisions.entry((portion.owner, *history)).or_default().merge(known);
@@ -307,7 +312,9 @@ impl Api {
                 (Err(doubt), _) => Err(doubt),
             };
             let is_listed = deletion.is_some() || (!is_deleted && (held.has_manifest || kinship.is_some()));
-            Found { from, run, scenario, machines: held.machines, adoption, kinship, is_listed, deletion }
+            let folders_on = |it: &Address| Some((it.clone(), folders.get(&(from, it.clone()))?.clone()));
+            let (folders, machines) = (held.machines.iter().filter_map(folders_on).collect(), held.machines);
+            Found { from, run, scenario, machines, folders, adoption, kinship, is_listed, deletion }
         };
         Ok(self
             .context

@@ -8,16 +8,15 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
-use tidewarp_api::{Cancellation, Resumption, SettingsPatch, Submission};
-use tidewarp_catalog::Heads;
-use tidewarp_checkpoint::{HistoryId, RunId, Settings};
+use tidewarp_api::{Cancellation, Resumption, Submission};
+use tidewarp_checkpoint::HistoryId;
 use tidewarp_format::SUBMISSION;
 use tidewarp_messages::{Command, Refusal};
 use tokio::time::{Instant, sleep};
 
-use super::dating::Dating;
+use super::dating::{Dating, Undoing, may_be_late};
 use super::peers::BufferedRequest;
-use super::published::{Absence, retry_while_unsure};
+use super::published::retry_while_unsure;
 use super::{Api, Failure, Run, Shared};
 
 /// Outlasts an election.
@@ -40,13 +39,6 @@ pub(super) struct FirstTry {
 struct StatedCopies {
     #[serde(default)]
     settings: BTreeMap<String, IgnoredAny>,
-}
-
-/// A patch may take many times its size once it is decoded, so it is first held to the keys and types of the settings.
-#[derive(Deserialize)]
-struct PatchShape {
-    #[serde(rename = "settings")]
-    _settings: Option<Settings>,
 }
 
 pub(super) async fn submit(
@@ -98,7 +90,7 @@ pub(super) async fn cancel(
     mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let Cancellation { reason } = json(&request.body)?;
-    let after = api.ticket(run, dating, &mut request, |it| it.cancel().is_none()).await?;
+    let after = api.ticket(run, dating, &mut request, Undoing::Cancel).await?;
     // The reason goes into the record, which must stay small.
     let reason = reason.as_deref().unwrap_or("cancelled").chars().take(500).collect();
     api.command(Command::Cancel { run, reason, after }, &request).await
@@ -107,9 +99,17 @@ pub(super) async fn cancel(
 pub(super) async fn delete(
     State(api): Shared,
     Run(run): Run,
-    request: BufferedRequest,
+    dating: Dating,
+    mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    api.command(Command::Delete { run }, &request).await
+    let has_ticket = matches!(dating, Dating::Given(_));
+    let after = api.ticket(run, dating, &mut request, Undoing::Deletion).await?;
+    let answer = api.command(Command::Delete { run, after }, &request).await?;
+    // To a client that knows nothing of tickets, 409 says that the run is going.
+    if answer.status() == StatusCode::CONFLICT && !has_ticket && api.has_had_a_command(run, after).await? {
+        return Err(may_be_late());
+    }
+    Ok(answer)
 }
 
 pub(super) async fn resume(
@@ -118,26 +118,14 @@ pub(super) async fn resume(
     dating: Dating,
     mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    json::<PatchShape>(&request.body)?;
-    let Resumption { settings: patch, recompute, dead } = json(&request.body)?;
+    let Resumption { settings, recompute, dead } = json(&request.body)?;
     let dead = api.declare_dead(dead, &request).await?;
     if !dead.is_empty() {
         retry_while_unsure(|| api.record()).await?;
     }
-    let after = api.ticket(run, dating, &mut request, |_| true).await?;
-    let attempt = || async {
-        if let Some(response) = api.pass_on(&request).await? {
-            return Ok(Some(response));
-        }
-        let (settings, settings_as_of) = match &patch {
-            Some(patch) => api.settings_with(run, patch, !dead.is_empty()).await?,
-            None => (None, None),
-        };
-        api.obey(Command::Resume { run, settings, settings_as_of, recompute, dead: dead.clone(), after })
-            .await
-            .map(Some)
-    };
-    Ok(search(&request, attempt).await.expect("every attempt gives an answer"))
+    let after = api.ticket(run, dating, &mut request, Undoing::Resumption).await?;
+    let settings = settings.unwrap_or_default();
+    api.command(Command::Resume { run, settings, recompute, dead, after }, &request).await
 }
 
 /// Tries until the answer is not 503, or the search for a coordinator has lasted too long. An attempt may end it with no answer.
@@ -188,39 +176,6 @@ fn without_long_strings(json: &[u8]) -> Option<Vec<u8>> {
 }
 
 impl Api {
-    /// The run's own, with the patch laid over them, and as of when. A run that is not there has none, and the coordinator says why.
-    async fn settings_with(
-        &self,
-        run: RunId,
-        patch: &SettingsPatch,
-        names_the_dead: bool,
-    ) -> Result<(Option<Settings>, Option<Heads>), Failure> {
-        let (own, as_of) = match self.entry(run).await {
-            Ok(entry) => {
-                let settings = match entry.settings() {
-                    Some(settings) => settings,
-                    None if patch.is_whole_but_for_copies() => Settings::default(),
-                    None => match self.manifest(run, entry.manifest).await {
-                        Ok(manifest) => manifest.settings.clone(),
-                        Err(Absence::Proved) => Settings::default(),
-                        Err(Absence::Unproved) => {
-                            return Err(Failure::unsure("no agent within reach has the run's settings"));
-                        }
-                    },
-                };
-                (
-                    Settings { copies: entry.demand.copies, held: entry.is_held(), ..settings },
-                    Some(entry.decisions.heads_of_settings()),
-                )
-            }
-            Err(_) if patch.is_whole() => (Settings::default(), None),
-            // The doubt may last until the coordinator has heard who is dead.
-            Err(failure) if failure.is_unsure() && !names_the_dead => return Err(failure),
-            Err(_) => return Ok((None, Some(Heads::UNKNOWN))),
-        };
-        patch.laid_over(&own).map(|it| (Some(it), as_of)).map_err(Failure::bad_input)
-    }
-
     pub(super) async fn command(
         &self,
         command: Command,

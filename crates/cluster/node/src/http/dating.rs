@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use serde::Deserialize;
 use tidewarp_catalog::{Date, Decisions, Ticket};
 use tidewarp_checkpoint::RunId;
+use tidewarp_coordinator::Record;
 
 use super::peers::BufferedRequest;
 use super::published::retry_while_unsure;
@@ -21,6 +22,14 @@ pub(super) enum Dating {
     /// By the client, with `?after=`.
     Given(Ticket),
     AtLeast(Date),
+}
+
+/// The commands that can undo another.
+#[derive(Clone, Copy)]
+pub(super) enum Undoing {
+    Cancel,
+    Resumption,
+    Deletion,
 }
 
 impl Dating {
@@ -55,8 +64,14 @@ pub(super) async fn cancels(State(api): Shared, Run(run): Run) -> Result<String,
     Ok(new_ticket(&api.decisions(run).await?.0).0.to_string())
 }
 
+pub(super) fn may_be_late() -> Failure {
+    Failure::unsure(
+        "this request has no `after`, and may have been sent before the run's last command. Send it again if it is still meant",
+    )
+}
+
 fn new_ticket(decisions: &Decisions) -> Ticket {
-    Ticket::new(decisions.heads(), RandomState::new().hash_one(()) as u32)
+    decisions.ticket(RandomState::new().hash_one(()) as u32)
 }
 
 impl Api {
@@ -66,21 +81,27 @@ impl Api {
         run: RunId,
         dating: Dating,
         request: &mut BufferedRequest,
-        may_undo: fn(&Decisions) -> bool,
+        command: Undoing,
     ) -> Result<Ticket, Failure> {
         let earliest = match dating {
             Dating::Given(ticket) => return Ok(ticket),
             Dating::AtLeast(date) => date,
         };
-        let (decisions, now) = self.decisions(run).await?;
+        let (decisions, record) = self.decisions(run).await?;
+        let now = record.date();
         // Every other record came before the present one.
         let came_first = |it: Date| {
             if it.shares_record_with(earliest) { it <= earliest } else { earliest.shares_record_with(now) }
         };
-        if !decisions.dates().all(came_first) && may_undo(&decisions) {
-            return Err(Failure::unsure(
-                "this request has no `after`, and may have been sent before the run's last command. Send it again if it is still meant",
-            ));
+        let follows_heads = decisions.dates().all(came_first);
+        let undoes_none = match command {
+            Undoing::Cancel => follows_heads || decisions.cancel().is_some(),
+            Undoing::Resumption => follows_heads,
+            // It would also undo a submission or a reminder, and those have no dates of their own.
+            Undoing::Deletion => follows_heads && record.last_change_at_rest(run).is_none_or(came_first),
+        };
+        if !undoes_none {
+            return Err(may_be_late());
         }
         let ticket = new_ticket(&decisions);
         request.uri =
@@ -88,13 +109,17 @@ impl Api {
         Ok(ticket)
     }
 
-    /// As of the date that it gives.
-    async fn decisions(&self, run: RunId) -> Result<(Decisions, Date), Failure> {
+    pub(super) async fn has_had_a_command(&self, run: RunId, since: Ticket) -> Result<bool, Failure> {
+        Ok(!self.decisions(run).await?.0.were_all_seen_by(since))
+    }
+
+    /// As of the record that it gives.
+    async fn decisions(&self, run: RunId) -> Result<(Decisions, Arc<Record>), Failure> {
         retry_while_unsure(|| async {
             let record = self.record().await?;
-            let now = record.date();
-            let decisions = self.context.agent.inspect(move |agent| agent.decisions(&record, run)).await;
-            Ok((decisions.map_err(Failure::unsure)?, now))
+            let read = record.clone();
+            let decisions = self.context.agent.inspect(move |agent| agent.decisions(&read, run)).await;
+            Ok((decisions.map_err(Failure::unsure)?, record))
         })
         .await
     }

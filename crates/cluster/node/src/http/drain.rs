@@ -18,11 +18,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Time for a host that has just restarted to get its new member.
 const LONGEST_WAIT_FOR_A_MEMBER: Duration = Duration::from_secs(10);
 
+#[derive(PartialEq)]
+enum Leaving {
+    ForGood,
+    ForNow,
+}
+
 pub(super) async fn begin(State(api): Shared) -> Result<StatusCode, Failure> {
     let machine = &api.context.identity.address;
     let conflict = |why: String| Failure::new(StatusCode::CONFLICT, why);
     let judge = api.context.agent.inspect(|agent| agent.coordinator().cloned()).await;
-    match api.drain(LONGEST_DRAIN_REQUEST, |_| true).await {
+    match api.drain(Leaving::ForGood, LONGEST_DRAIN_REQUEST, |_| true).await {
         Some(DrainVerdict::Drained) => Ok(StatusCode::NO_CONTENT),
         Some(DrainVerdict::Waiting(wait)) => Err(Failure::unsure(format!("it is still draining: {wait}"))),
         // A coordinator that is cut off sees too few machines, and may not know that it has been replaced.
@@ -48,7 +54,7 @@ impl Api {
         timeout(LONGEST_DRAIN_REQUEST.min(limit), self.review_foreign_runs()).await.ok();
         let may_end =
             |it| !matches!(it, DrainWait::Coordinator | DrainWait::Unadopted(_) | DrainWait::OtherFormat(_));
-        if let Some(DrainVerdict::Waiting(wait)) = self.drain(limit, may_end).await {
+        if let Some(DrainVerdict::Waiting(wait)) = self.drain(Leaving::ForNow, limit, may_end).await {
             tracing::warn!("this agent ends before its machine is drained: {wait}");
         }
     }
@@ -85,13 +91,18 @@ impl Api {
     }
 
     /// Gives the last verdict, or `None` if the drain has been undone.
-    async fn drain(&self, limit: Duration, is_worth_waiting: fn(DrainWait) -> bool) -> Option<DrainVerdict> {
+    async fn drain(
+        &self,
+        leaving: Leaving,
+        limit: Duration,
+        is_worth_waiting: fn(DrainWait) -> bool,
+    ) -> Option<DrainVerdict> {
         let (identity, agent) = (&self.context.identity, &self.context.agent);
         let mut voters = self.voters();
         if !voters.contains(&identity.address) {
             voters.clear();
         }
-        agent.tell(AgentInput::Drain { voters }).await;
+        agent.tell(AgentInput::Drain { voters, is_for_good: leaving == Leaving::ForGood }).await;
         self.drain_has_begun.notify_one();
         let began = Instant::now();
         loop {

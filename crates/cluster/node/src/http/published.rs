@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use moka::future::Cache;
-use tidewarp_agent::RunList;
+use tidewarp_agent::{Agent, RunList};
 use tidewarp_catalog::{Entry, Place};
 use tidewarp_checkpoint::{Address, CheckpointId, Manifest, Outcome, PieceStore, RunId};
 use tidewarp_coordinator::{Holders, NoAnswer, Record, UnusableRecord};
@@ -147,6 +147,20 @@ impl Api {
             }
             Some(owner) => Err(Failure::unsure(UnusableRecord::OfOtherCluster(owner))),
             None => Err(Failure::unsure("the cluster has yet to take over its record")),
+        }
+    }
+
+    /// For what only the coordinator knows, and a command may act on. One that is cut off sees every other machine down, and
+    /// may not know that it has been replaced. So the record is read after the look, and must still name this process.
+    pub(super) async fn as_coordinator<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Agent) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (office, seen) = self.context.agent.inspect(move |agent| (agent.office(), look(agent))).await;
+        let record = retry_while_unsure(|| self.record()).await?;
+        match office == Some((record.term, record.incarnation)) {
+            true => Ok(seen),
+            false => Err(Failure::unsure("the cluster's coordinator has just changed")),
         }
     }
 

@@ -1,4 +1,4 @@
-//! The live view of a run, of the cluster and of this agent. None of it is saved or promised.
+//! The live view of a run, of the cluster and of this agent. None of it is saved, and only the cluster's is sure to be current.
 
 use axum::extract::{Query, State};
 use axum::response::{Html, IntoResponse, Response};
@@ -51,7 +51,7 @@ pub(super) async fn cluster(State(api): Shared, request: BufferedRequest) -> Res
     }
     let turn = api.budget.answers.turn(Source::Here, Size::Any).await?;
     let extension = Extension(turn.clone());
-    let status = api.context.agent.inspect(move |agent| turn.during(|| agent.cluster_status())).await;
+    let status = api.as_coordinator(move |agent| turn.during(|| agent.cluster_status())).await?;
     let status =
         status.ok_or_else(|| Failure::unsure("the coordinator is new, and has yet to hear the machines"))?;
     Ok((extension, Json(status)).into_response())

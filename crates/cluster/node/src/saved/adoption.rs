@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_agent::Saved;
 use tidewarp_catalog::files::{self, Stored};
 use tidewarp_catalog::{Catalog, Item};
-use tidewarp_checkpoint::{Address, FileId, ManifestSummary, PieceStore, RunId, Share, Storage};
+use tidewarp_checkpoint::{Address, FileId, ManifestSummary, PieceStore, RunId, Share, Storage, StoreError};
 
 use super::{ForeignCopy, Home, Owner};
 
@@ -105,7 +105,11 @@ impl Home {
 
     /// For when the agent starts, and has yet to read its disk.
     pub(crate) fn finish_adoption(&self, machine: &Address) -> io::Result<()> {
-        let Ok(note) = PieceStore(self).read_checked(UNDER_WAY) else { return Ok(()) };
+        let note = match PieceStore(self).read_checked(UNDER_WAY) {
+            Ok(note) => note,
+            Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(error) => return Err(io::Error::other(error)),
+        };
         let (mut order, catalog) = (serde_json::from_slice::<Order>(&note)?, files::read(self)?.catalog);
         order
             .runs

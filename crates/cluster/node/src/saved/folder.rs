@@ -1,5 +1,6 @@
 //! One folder of checkpoints, and the empty files that say whose it is.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
@@ -9,7 +10,7 @@ use tidewarp_catalog::{Item, files};
 use tidewarp_checkpoint::{ClusterId, Lineage, RunId, Tombstones, is_stores_name, run_of};
 use tidewarp_legacy::disk::{Translation, name_parts, translate};
 
-use super::marks::{HEIR_OF, Marks, deleter};
+use super::marks::{HEIR_OF, Marks, deleter, place_mark};
 use super::{DataFolder, Volume, half_moved};
 use crate::Bucket;
 use crate::os::SharedStorage;
@@ -109,20 +110,20 @@ impl SavedFolder {
     }
 
     /// Whether it shows any run, kept or deleted. A catalog that cannot be read may.
-    pub(super) fn has_history(&self) -> bool {
+    fn has_history(&self) -> bool {
         let has_no_run = |it: files::Stored| it.catalog.items().all(|item| matches!(item, Item::Guest(_)));
         self.names.iter().any(|it| it.ends_with(".manifest"))
             || !files::read(&*self.storage).is_ok_and(has_no_run)
     }
 
     /// It is no less than that of any backup of the folder, since items are only added, deleted or changed later.
-    pub(super) fn progress(&self) -> impl Ord + use<> {
-        let catalog = files::read(&*self.storage).unwrap_or_default().catalog;
-        (
+    fn progress(&self) -> io::Result<impl Ord + use<>> {
+        let catalog = files::read(&*self.storage)?.catalog;
+        Ok((
             catalog.items().count(),
             catalog.tombstones().count(),
             catalog.entries().map(|it| it.latest_stamp()).max(),
-        )
+        ))
     }
 
     /// Their catalogs do not show how the cluster began.
@@ -140,6 +141,25 @@ impl SavedFolder {
     pub(super) fn marks<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
         self.names.iter().filter_map(move |name| ClusterId::parse(name.strip_prefix(kind)?))
     }
+}
+
+/// Which of one cluster's folders to serve. They are in the order of their names.
+///
+/// A folder that was made while the cluster's own was away must not hide that, and nor must a backup of it.
+pub(super) fn choose_home<'a>(
+    own: &[(&'a SavedFolder, &'a Marks)],
+) -> io::Result<Option<(&'a SavedFolder, &'a Marks)>> {
+    let rank = |&(folder, marks): &(&SavedFolder, &Marks)| {
+        (folder.has_history(), folder.names.contains(&place_mark(&folder.suffix)), marks.turn)
+    };
+    let ranks = Vec::from_iter(own.iter().map(rank));
+    let best = Vec::from_iter(own.iter().zip(&ranks).filter(|(_, it)| Some(*it) == ranks.iter().max()));
+    if let [(only, _)] = best[..] {
+        return Ok(Some(*only));
+    }
+    let weighed = best.into_iter().map(|(&it, _)| Ok((Reverse(it.0.progress()?), it)));
+    let weighed = weighed.collect::<io::Result<Vec<_>>>()?;
+    Ok(weighed.into_iter().min_by(|one, other| one.0.cmp(&other.0)).map(|(_, it)| it))
 }
 
 pub(super) fn unused_suffix(folders: &[SavedFolder], cluster: ClusterId) -> String {

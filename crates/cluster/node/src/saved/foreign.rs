@@ -14,6 +14,8 @@ use super::{Home, Owner, SavedFolder};
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Portion {
     pub owner: Owner,
+    /// The names of that cluster's folders. The one that the agent serves is never among them.
+    pub folders: Vec<String>,
     /// The cluster that an earlier release made that one of.
     pub parent: Option<ClusterId>,
     /// Those of which it has any file, each with the scenarios that its pieces name.
@@ -53,6 +55,7 @@ impl Home {
                 portion.deleted.extend(deleted);
             }
             let Some(portion) = portions.get_mut(&folder.owner).filter(|_| !is_home) else { continue };
+            portion.folders.push(self.name_of(&folder.suffix));
             portion.parent = portion.parent.or(folder.forebears().last());
             let (contents, catalog) =
                 (PieceStore(&*folder.storage).contents()?, files::read(&*folder.storage)?.catalog);

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tidewarp_checkpoint::{Parcel, RunId, Storage};
 
-use super::folder::unused_suffix;
-use super::marks::{LABEL, Marks, parse_served};
+use super::folder::{choose_home, unused_suffix};
+use super::marks::{LABEL, is_place_mark, parse_served, place_mark};
 use super::{Line, SavedFolder, Volume, half_moved};
 use crate::os::SharedStorage;
 
@@ -26,6 +26,7 @@ pub(crate) struct Home {
     storage: SharedStorage,
     label: String,
     served: String,
+    place: String,
     is_marked: AtomicBool,
     /// See [`tidewarp_messages::AgentConfig::is_original`].
     pub is_original: bool,
@@ -48,11 +49,7 @@ impl Home {
                 last.cluster
             )));
         }
-        // A folder that was made while the cluster's own was away must not hide that, and nor must a backup of it.
-        let own = labelled().filter(|(_, it)| it.cluster == cluster);
-        let rank =
-            |(folder, marks): &(&SavedFolder, &Marks)| (folder.has_history(), marks.turn, folder.progress());
-        let own = own.max_by(|one, other| rank(one).cmp(&rank(other)));
+        let own = choose_home(&Vec::from_iter(labelled().filter(|(_, it)| it.cluster == cluster)))?;
         if let Some(register) = own.and_then(|(_, it)| it.register).filter(|&it| it != line.register) {
             let etcd = if register == 0 { "without --etcd" } else { "with --etcd and its first --etcd-name" };
             let hosts = if line.hash == cluster { " and with the first hosts in another order" } else { "" };
@@ -75,6 +72,7 @@ impl Home {
         let home = Self {
             label: own.map_or_else(|| format!("{LABEL}{cluster}"), |(_, it)| it.label.clone()),
             served: line.mark(turn.unwrap_or(0)),
+            place: place_mark(&suffix),
             is_original: line.shift() == 0 || own.is_some_and(|(it, _)| it.is_an_earlier_releases()),
             storage: volume.open(&suffix),
             is_marked: false.into(),
@@ -86,6 +84,15 @@ impl Home {
             tracing::warn!(%error, "cannot note on the disk which cluster it serves, so it takes no writes yet");
         }
         Ok(home)
+    }
+
+    /// That of the folder which it serves.
+    pub(crate) fn name(&self) -> String {
+        self.name_of(&self.suffix)
+    }
+
+    pub(super) fn name_of(&self, suffix: &str) -> String {
+        self.volume.name_of(suffix)
     }
 
     pub(super) fn folders(&self) -> io::Result<Vec<SavedFolder>> {
@@ -103,10 +110,14 @@ impl Home {
     fn marked(&self) -> io::Result<&dyn Storage> {
         if !self.is_marked.load(SeqCst) {
             let names = self.storage.list()?;
-            if names.contains(&self.served) || self.storage.put(&self.served, &[]).is_ok() {
-                let stale = names.iter().filter(|it| **it != self.served && parse_served(it).is_some());
-                stale.for_each(|name| _ = self.storage.delete(name));
-            }
+            let renew = |mark: &String, is_of_its_kind: fn(&str) -> bool| {
+                if names.contains(mark) || self.storage.put(mark, &[]).is_ok() {
+                    let stale = names.iter().filter(|it| *it != mark && is_of_its_kind(it));
+                    stale.for_each(|name| _ = self.storage.delete(name));
+                }
+            };
+            renew(&self.served, |it| parse_served(it).is_some());
+            renew(&self.place, is_place_mark);
             if !names.contains(&self.label) {
                 self.storage.put(&self.label, &[])?;
             }
@@ -153,7 +164,7 @@ impl Storage for Home {
     /// A mark may vanish under a living agent like any other file, and is then made again.
     fn list(&self) -> io::Result<Vec<String>> {
         let names = self.storage.list()?;
-        if !(names.contains(&self.label) && names.contains(&self.served))
+        if ![&self.label, &self.served, &self.place].into_iter().all(|mark| names.contains(mark))
             && self.is_marked.swap(false, SeqCst)
         {
             self.marked().ok();

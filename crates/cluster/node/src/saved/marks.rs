@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use tidewarp_catalog::files::is_catalogs;
 use tidewarp_checkpoint::ClusterId;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) const LABEL: &str = "cluster-";
 pub(super) const SERVED: &str = "served-";
+/// See [`place_mark`].
+const PLACE: &str = "place-";
 /// Releases up to `9ef12375` gave a cluster a new id with its new hosts, and named the last one so.
 pub(super) const HEIR_OF: &str = "heir-of-";
 
@@ -35,6 +38,15 @@ impl Line {
     pub(super) fn mark(self, turn: u32) -> String {
         format!("{SERVED}{turn}-{}-{:016x}", self.hash, self.register)
     }
+}
+
+/// Says under which name a folder was last served. A backup that is restored beside it has another name, and so is known for a copy.
+pub(super) fn place_mark(suffix: &str) -> String {
+    format!("{PLACE}{:016x}", xxh3_64(suffix.as_bytes()))
+}
+
+pub(super) fn is_place_mark(name: &str) -> bool {
+    name.strip_prefix(PLACE).and_then(ClusterId::parse).is_some()
 }
 
 /// The turn and the line that [`Line::mark`] was given.

@@ -183,6 +183,50 @@ fn of_two_folders_with_the_id_the_home_is_neither_a_blank_one_nor_a_backup() {
 }
 
 #[test]
+fn a_backup_that_is_restored_beside_the_home_is_never_served() {
+    for (turn, deletions) in [(0, &[1][..]), (0, &[1, 2]), (5, &[1])] {
+        let data = tempfile::tempdir().unwrap();
+        let lost = home(data.path(), HERE);
+        lost.put(&line(HERE.0, None).mark(turn), b"").unwrap();
+        keep_deletions(&lost, deletions);
+        std::fs::rename(data.path().join("saved"), data.path().join("backup")).unwrap();
+        keep_deletions(&home(data.path(), HERE), &[1]);
+        std::fs::rename(data.path().join("backup"), data.path().join(format!("saved-{HERE}"))).unwrap();
+
+        let own = home(data.path(), HERE);
+        assert_eq!(own.name(), "saved");
+        assert_eq!(own.portions().unwrap()[0].folders, [format!("saved-{HERE}")]);
+    }
+}
+
+/// No file can be read where a folder is.
+#[test]
+fn a_read_that_fails_does_not_pass_for_an_empty_catalog_or_a_finished_adoption() {
+    let data = tempfile::tempdir().unwrap();
+    let volume = Arc::new(DataFolder(data.path().into()));
+    for (suffix, runs) in [(String::new(), &[1, 2][..]), (format!("-{HERE}"), &[1])] {
+        volume.open(&suffix).put(&format!("cluster-{HERE}"), b"").unwrap();
+        keep_deletions(&*volume.open(&suffix), runs);
+    }
+    let unreadable = |name: &str| {
+        let path = data.path().join("saved").join(name);
+        std::fs::remove_file(&path).ok();
+        std::os::unix::fs::symlink(data.path(), &path).map(|()| path).unwrap()
+    };
+    let segments =
+        Vec::from_iter(volume.open("").list().unwrap().into_iter().filter(|it| files::is_catalogs(it)));
+    let links = Vec::from_iter(segments.iter().map(|it| unreadable(it)));
+    assert!(Home::open(volume.clone(), line(HERE.0, None)).is_err());
+
+    links.into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    keep_deletions(&*volume.open(""), &[1, 2]);
+    let own = open(volume, HERE);
+    own.finish_adoption(&"a".into()).unwrap();
+    unreadable("adoption-under-way");
+    assert!(own.finish_adoption(&"a".into()).is_err());
+}
+
+#[test]
 fn a_label_that_vanishes_is_made_again() {
     let data = tempfile::tempdir().unwrap();
     let own = home(data.path(), HERE);
@@ -202,6 +246,7 @@ fn a_users_file_is_no_mark() {
         "generation-1-a-b",
         "hosts-of-mine",
         "served-1-a-b",
+        "place-notes",
         "brought-notes",
         "brought-7-from-0000000000000001",
         "my.shadowed",

@@ -14,6 +14,10 @@ use crate::{Bucket, RealDisk};
 pub(crate) trait Volume: Send + Sync {
     fn suffixes(&self) -> io::Result<Vec<String>>;
     fn open(&self, suffix: &str) -> SharedStorage;
+    /// As an operator sees it.
+    fn name_of(&self, suffix: &str) -> String {
+        format!("{}{suffix}", RealDisk::FOLDER)
+    }
     /// If it is in this machine's file system.
     fn path_of(&self, _suffix: &str) -> Option<PathBuf> {
         None
@@ -86,6 +90,10 @@ impl Volume for AgentInBucket {
                 .or_else(|| suffix_of(folder.name(), escaped.as_ref()).map(marked))
         };
         Ok(self.0.of_all_agents()?.iter().filter_map(suffix).collect())
+    }
+
+    fn name_of(&self, suffix: &str) -> String {
+        self.bucket(suffix).name().into()
     }
 
     fn path_of(&self, suffix: &str) -> Option<PathBuf> {

@@ -100,7 +100,7 @@ fn a_restart_puts_off_a_last_try_once_for_each_machine() {
 #[test]
 fn a_coordinator_that_is_drained_and_switched_off_is_not_lost() {
     let mut term = Term::after(&[1]);
-    let draining = Draining { voters: Vec::new(), is_released: true, unadopted: None };
+    let draining = Draining { is_released: true, ..Default::default() };
     term.heartbeat = AgentHeartbeat { incarnation: 100, draining: Some(draining), ..heartbeat() };
     term.at_stake_after(1);
     term.heartbeat = heartbeat();

@@ -1,6 +1,7 @@
 use tidewarp_fixtures::{HISTORY, HOSTS, cancelled, entry, epoch, heartbeat, manifest};
 
-use tidewarp_catalog::Witness;
+use tidewarp_catalog::{Heads, Witness};
+use tidewarp_messages::{AgentHeartbeat, DrainVerdict, DrainWait, Draining, timing};
 
 use super::*;
 use crate::fixtures::{Recorder, holdings, in_office, record_with};
@@ -17,9 +18,13 @@ fn cancel(run: RunId, after: Ticket) -> Command {
     Command::Cancel { run, reason: "lunch".into(), after }
 }
 
-fn resumption(copies: Option<u32>, settings_as_of: Option<Heads>, after: Ticket) -> Command {
-    let settings = copies.map(|copies| Settings { copies, ..Settings::default() });
-    Command::Resume { run: HISTORY.run, settings, settings_as_of, recompute: false, dead: Vec::new(), after }
+fn resumption(copies: Option<u32>, after: Ticket) -> Command {
+    let settings = SettingsPatch { copies, ..SettingsPatch::default() };
+    Command::Resume { run: HISTORY.run, settings, recompute: false, dead: Vec::new(), after }
+}
+
+fn deletion(coordinator: &Coordinator) -> Command {
+    Command::Delete { run: HISTORY.run, after: coordinator.record.runs.decisions(HISTORY.run).ticket(1) }
 }
 
 fn at_first() -> Ticket {
@@ -59,7 +64,7 @@ fn refusal(coordinator: &mut Coordinator, command: Command) -> Option<(u64, Refu
 
 #[test]
 fn a_run_is_denied_only_once_a_write_has_shown_that_no_successor_has_taken_it() {
-    for command in [cancel(RunId(8), at_first()), Command::Delete { run: RunId(8) }] {
+    for command in [cancel(RunId(8), at_first()), Command::Delete { run: RunId(8), after: at_first() }] {
         let refused = refusal(&mut coordinator(Outcome::Running), command);
         assert_eq!(refused, Some((10, Refusal::UnknownRun(RunId(8)))));
     }
@@ -88,7 +93,7 @@ fn a_deletion_is_adopted_only_if_it_had_seen_the_submission_and_every_command() 
         it.detail =
             tidewarp_catalog::Detail::Kept { retention: tidewarp_catalog::Retention::Held, patience: None };
     })));
-    assert!(!deletes(&|here| _ = refusal(here, resumption(Some(3), None, at_first()))));
+    assert!(!deletes(&|here| _ = refusal(here, resumption(Some(3), at_first()))));
     assert!(!deletes(&|here| here.record.census = Census::Incomplete { unheard: ["c".into()].into() }));
 }
 
@@ -97,8 +102,8 @@ fn a_command_that_changes_nothing_keeps_a_run_from_a_deletion_that_had_not_seen_
     let commands: [fn(u32) -> Command; 4] = [
         |_| submission(None),
         |random| submission(Some(Ticket::new(at_first().heads(), random))),
-        |random| resumption(None, None, Ticket::new(at_first().heads(), random)),
-        |random| resumption(None, None, Ticket::new(Heads::UNKNOWN, random)),
+        |random| resumption(None, Ticket::new(at_first().heads(), random)),
+        |random| resumption(None, Ticket::new(Heads::UNKNOWN, random)),
     ];
     let witness = |here: &Coordinator| Witness::of(here.record.entry(HISTORY.run).unwrap());
     for (command, outcome) in
@@ -174,7 +179,7 @@ fn a_large_cluster_keeps_a_third_copy_unless_it_is_told_how_many() {
 #[test]
 fn a_resumption_is_refused_if_a_cancel_has_come_since_its_client_looked() {
     let (mut coordinator, run) = (coordinator(Outcome::Running), HISTORY.run);
-    let resume = |after| resumption(None, None, after);
+    let resume = |after| resumption(None, after);
     assert_eq!(refusal(&mut coordinator, cancel(run, at_first())), None);
     assert_eq!(refusal(&mut coordinator, resume(at_first())).unwrap().1, Refusal::Overtaken(run));
     let seen = ticket(&coordinator, 1);
@@ -192,7 +197,7 @@ fn a_cancel_is_no_repeat_of_one_that_came_before_it() {
         refusal(&mut coordinator, cancel(HISTORY.run, at_first()));
         let seen = ticket(&coordinator, 1);
         refusal(&mut coordinator, cancel(HISTORY.run, if has_new_ticket { seen } else { at_first() }));
-        refusal(&mut coordinator, resumption(None, None, seen)).is_some()
+        refusal(&mut coordinator, resumption(None, seen)).is_some()
     };
     assert_eq!([false, true].map(is_new), [false, true]);
 }
@@ -200,9 +205,9 @@ fn a_cancel_is_no_repeat_of_one_that_came_before_it() {
 #[test]
 fn a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion() {
     let mut coordinator = coordinator(cancelled());
-    for command in [submission(None), Command::Delete { run: HISTORY.run }] {
-        assert_eq!(refusal(&mut coordinator, command), None);
-    }
+    assert_eq!(refusal(&mut coordinator, submission(None)), None);
+    let deletion = deletion(&coordinator);
+    assert_eq!(refusal(&mut coordinator, deletion), None);
     coordinator.answer_confirmations(Duration::ZERO);
     assert_eq!(coordinator.answers, [(coordinator.record.revision, 1, Err(Refusal::Deleted(HISTORY.run)))]);
 }
@@ -251,7 +256,8 @@ fn a_successor_waits_for_the_unlisted_machines_that_its_predecessor_heard() {
 
 #[test]
 fn a_run_is_called_unfinished_only_once_a_write_has_shown_that_no_successor_has_stopped_it() {
-    let refused = refusal(&mut coordinator(Outcome::Running), Command::Delete { run: HISTORY.run });
+    let refused =
+        refusal(&mut coordinator(Outcome::Running), Command::Delete { run: HISTORY.run, after: at_first() });
     assert_eq!(refused, Some((10, Refusal::Unfinished(HISTORY.run))));
 }
 
@@ -260,7 +266,7 @@ fn a_ticket_that_no_agent_gave_lifts_no_cancel() {
     let mut coordinator = coordinator(Outcome::Running);
     refusal(&mut coordinator, cancel(HISTORY.run, at_first()));
     for ticket in [0, u64::MAX, ticket(&coordinator, 1).0 ^ 1 << 32].map(Ticket) {
-        let (_, refused) = refusal(&mut coordinator, resumption(None, None, ticket)).unwrap();
+        let (_, refused) = refusal(&mut coordinator, resumption(None, ticket)).unwrap();
         assert_eq!(refused, Refusal::Overtaken(HISTORY.run));
     }
 }
@@ -269,28 +275,11 @@ fn a_ticket_that_no_agent_gave_lifts_no_cancel() {
 fn a_second_resumption_waits_for_the_first() {
     let (mut coordinator, mut outbox) = (coordinator(cancelled()), Recorder::new("a".into()));
     for (request, copies) in [(1, None), (2, Some(3))] {
-        let command = resumption(copies, None, ticket(&coordinator, 1));
+        let command = resumption(copies, ticket(&coordinator, 1));
         coordinator.command(Duration::ZERO, request, command, &mut outbox);
     }
     assert!(matches!(coordinator.answers[..], [(_, 2, Err(Refusal::NotYet(_)))]));
     assert_eq!(coordinator.requests, [(HISTORY.run, 1)]);
-}
-
-#[test]
-fn a_patch_is_laid_again_over_settings_that_have_changed_since_they_were_read() {
-    let is_put_off = |as_of| {
-        let answer = refusal(&mut coordinator(cancelled()), resumption(Some(3), Some(as_of), at_first()));
-        matches!(answer, Some((_, Refusal::NotYet(_))))
-    };
-    assert_eq!([Heads::UNKNOWN, at_first().heads()].map(is_put_off), [true, false]);
-
-    let mut coordinator = coordinator(cancelled());
-    refusal(&mut coordinator, resumption(Some(3), None, at_first()));
-    let (as_of, seen) =
-        (coordinator.record.runs.decisions(HISTORY.run).heads_of_settings(), ticket(&coordinator, 1));
-    carry_out(&mut coordinator);
-    let answer = refusal(&mut coordinator, resumption(Some(2), Some(as_of), seen));
-    assert!(matches!(answer, Some((_, Refusal::NotYet(_)))));
 }
 
 #[test]
@@ -305,7 +294,7 @@ fn a_submission_that_has_its_entry_is_not_refused_for_a_cancel() {
 #[test]
 fn of_two_resumptions_with_one_ticket_the_second_is_refused_unless_it_asks_for_the_same() {
     let mut coordinator = coordinator(cancelled());
-    let resume = |copies, random| resumption(Some(copies), None, Ticket::new(at_first().heads(), random));
+    let resume = |copies, random| resumption(Some(copies), Ticket::new(at_first().heads(), random));
     for is_carried_out in [false, true] {
         for (copies, random) in [(3, 1), (3, 1), (3, 2)] {
             assert_eq!(refusal(&mut coordinator, resume(copies, random)), None);
@@ -315,19 +304,19 @@ fn of_two_resumptions_with_one_ticket_the_second_is_refused_unless_it_asks_for_t
             carry_out(&mut coordinator);
         }
     }
-    let settings = SavedSettings::of(&Settings { copies: 3, ..Settings::default() });
-    let first = Ticket::new(at_first().heads(), 1).id_for(&(Some(settings), false));
+    let patch = &SettingsPatch { copies: Some(3), ..SettingsPatch::default() };
+    let first = Ticket::new(at_first().heads(), 1).id_for(&Resumption { patch, recompute: false });
     assert!(coordinator.record.runs.decisions(HISTORY.run).has_done(first));
 }
 
 #[test]
 fn a_resumption_that_asks_for_what_is_under_way_still_overtakes_an_earlier_one() {
     let mut coordinator = coordinator(cancelled());
-    refusal(&mut coordinator, resumption(Some(3), None, at_first()));
+    refusal(&mut coordinator, resumption(Some(3), at_first()));
     let [held_up, later] = [1, 2].map(|it| ticket(&coordinator, it));
-    assert_eq!(refusal(&mut coordinator, resumption(Some(3), None, later)), None);
+    assert_eq!(refusal(&mut coordinator, resumption(Some(3), later)), None);
     carry_out(&mut coordinator);
-    let (_, refused) = refusal(&mut coordinator, resumption(Some(2), None, held_up)).unwrap();
+    let (_, refused) = refusal(&mut coordinator, resumption(Some(2), held_up)).unwrap();
     assert_eq!(refused, Refusal::Overtaken(HISTORY.run));
 }
 
@@ -340,14 +329,14 @@ fn a_successor_counts_the_runs_that_are_going_before_any_job_advances() {
     coordinator.advance(Duration::ZERO, &record, false, &mut outbox);
     assert!(!coordinator.replication.is_whole);
     coordinator.take_whole_copy();
-    refusal(&mut coordinator, resumption(None, None, at_first()));
+    refusal(&mut coordinator, resumption(None, at_first()));
     coordinator.advance(Duration::ZERO, &record, false, &mut outbox);
     assert_eq!(coordinator.queue.turn(HISTORY.run), tidewarp_catalog::Turn::Started);
 }
 
 #[test]
 fn a_submission_that_was_called_off_begins_only_for_a_client_that_has_seen_the_cancel() {
-    let lifts: [fn(Ticket) -> Command; 2] = [|it| submission(Some(it)), |it| resumption(None, None, it)];
+    let lifts: [fn(Ticket) -> Command; 2] = [|it| submission(Some(it)), |it| resumption(None, it)];
     for lift in lifts {
         let mut coordinator = in_office(record_with(&[]));
         refusal(&mut coordinator, submission(None));
@@ -377,10 +366,7 @@ fn a_run_that_has_had_too_many_commands_can_still_be_cancelled_and_grows_no_more
         assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, now)), None);
     }
     let now = ticket(&coordinator, 9);
-    assert!(matches!(
-        refusal(&mut coordinator, resumption(None, None, now)),
-        Some((_, Refusal::BadInput(_)))
-    ));
+    assert!(matches!(refusal(&mut coordinator, resumption(None, now)), Some((_, Refusal::BadInput(_)))));
     assert_eq!(coordinator.record.runs.decisions(HISTORY.run).count(), MOST_COMMANDS + 1);
     assert!(coordinator.record.encode().len() < 100 << 10);
 }
@@ -395,6 +381,64 @@ fn a_finished_run_ages_however_often_it_is_cancelled() {
         coordinator.expire(Duration::from_secs(second));
     }
     assert!(coordinator.record.runs.is_deleted(HISTORY.run));
+}
+
+fn patching(coordinator: &Coordinator, settings: SettingsPatch) -> Command {
+    let after = ticket(coordinator, 1);
+    Command::Resume { run: HISTORY.run, settings, recompute: false, dead: Vec::new(), after }
+}
+
+fn holding(coordinator: &Coordinator, is_held: bool) -> Command {
+    patching(coordinator, SettingsPatch { held: Some(is_held), ..SettingsPatch::default() })
+}
+
+#[test]
+fn a_deletion_is_refused_if_any_command_has_come_since_its_client_looked() {
+    let commands: [fn(&Coordinator) -> Command; 4] = [
+        |it| holding(it, true),
+        |it| resumption(None, ticket(it, 1)),
+        |it| cancel(HISTORY.run, ticket(it, 1)),
+        |_| submission(None),
+    ];
+    for command in commands {
+        let mut coordinator = coordinator(Outcome::Finished);
+        let (held_up, later) = (deletion(&coordinator), command(&coordinator));
+        assert_eq!(refusal(&mut coordinator, later), None);
+        coordinator.end_job(HISTORY.run);
+        assert_eq!(refusal(&mut coordinator, held_up.clone()).unwrap().1, Refusal::Overtaken(HISTORY.run));
+        for deletion in [deletion(&coordinator), held_up] {
+            assert_eq!(refusal(&mut coordinator, deletion), None);
+            assert!(coordinator.record.runs.is_deleted(HISTORY.run));
+        }
+    }
+}
+
+#[test]
+fn a_hold_that_has_failed_spares_its_run_until_it_is_withdrawn() {
+    type Give = fn(&Coordinator) -> Command;
+    let expires_after = |failures: &[Give]| {
+        let mut coordinator = coordinator(Outcome::Finished);
+        coordinator.expiry = crate::expiry::Expiry::new(Some(Duration::from_secs(10)));
+        for command in failures {
+            let command = command(&coordinator);
+            refusal(&mut coordinator, command);
+            coordinator.end_job(HISTORY.run);
+        }
+        (0..=20).for_each(|second| coordinator.expire(Duration::from_secs(second)));
+        coordinator.record.runs.is_deleted(HISTORY.run)
+    };
+    let [hold, release, copy, stop]: [Give; 4] = [
+        |it| holding(it, true),
+        |it| holding(it, false),
+        |it| resumption(Some(9), ticket(it, 1)),
+        |it| cancel(HISTORY.run, ticket(it, 1)),
+    ];
+    assert!(
+        expires_after(&[copy]) && expires_after(&[hold, release]) && expires_after(&[hold, release, stop])
+    );
+    assert!(
+        !expires_after(&[hold]) && !expires_after(&[hold, copy, stop]) && !expires_after(&[release, hold])
+    );
 }
 
 #[test]
@@ -417,16 +461,30 @@ fn a_command_needs_most_of_etcds_hosts_even_if_the_coordinator_reaches_fewer() {
 }
 
 #[test]
+fn a_guest_that_is_only_being_stopped_still_belongs() {
+    let (mut coordinator, guest, now) = (coordinator(cancelled()), "guest".into(), timing::BRIEF_GRACE);
+    hear_disks(&mut coordinator);
+    coordinator.hear_disk("guest", &[], holdings(&[]));
+    coordinator.review(now);
+    let leaving = AgentHeartbeat { draining: Some(Draining::default()), ..heartbeat() };
+    coordinator.roster.hear(now, &guest, leaving, None);
+    assert_eq!(coordinator.judge_drain(now, &guest), Some(DrainVerdict::Drained));
+    assert!(coordinator.record.runs.guest(&guest).belongs());
+}
+
+#[test]
 fn a_guest_is_drained_only_once_most_hosts_have_saved_that_it_leaves() {
     use tidewarp_catalog::{Position, Report};
-    use tidewarp_messages::{AgentHeartbeat, DrainVerdict, DrainWait, timing};
 
     let (mut coordinator, guest, now) = (coordinator(cancelled()), "guest".into(), timing::BRIEF_GRACE);
     hear_disks(&mut coordinator);
     coordinator.hear_disk("guest", &[], holdings(&[]));
     coordinator.review(now);
     assert!(coordinator.record.runs.guest(&guest).belongs());
-    let leaving = AgentHeartbeat { draining: Some(Default::default()), ..heartbeat() };
+    let leaving = AgentHeartbeat {
+        draining: Some(Draining { is_for_good: true, ..Draining::default() }),
+        ..heartbeat()
+    };
     coordinator.roster.hear(now, &guest, leaving, None);
     for host in &HOSTS[..2] {
         assert_eq!(coordinator.judge_drain(now, &guest), Some(DrainVerdict::Waiting(DrainWait::Departure)));

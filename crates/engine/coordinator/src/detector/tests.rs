@@ -64,7 +64,7 @@ fn a_restart_after_a_drain_is_no_sign_of_sickness() {
         }
         detector.assess(&"f".into()).unwrap().ailment
     };
-    let drain = tidewarp_messages::Draining { voters: Vec::new(), is_released: true, unadopted: None };
+    let drain = tidewarp_messages::Draining { is_released: true, ..Default::default() };
     assert_eq!([None, Some(drain)].map(ailment), [Some(Ailment::Restarts), None]);
 }
 

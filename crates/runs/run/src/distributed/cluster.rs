@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings};
+use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings, SettingsPatch};
 use tidewarp_client::{Agents, Error, Run, Watch, collect};
 use tidewarp_results::{Summary, Writer, hex};
 use tidewarp_rows::digest_without_asides;
@@ -181,6 +181,10 @@ impl Cluster {
             Cores::One { bytes } => job.settings = job.settings.for_one_core(bytes),
             Cores::Few { workers } if self.local.is_none() => {
                 job.settings = with_few(job.settings, workers.max(order.spec.lps / LPS_FOR_A_WORKER));
+                // These were chosen together, and not by the user.
+                if job.asked.workers.or(job.asked.machines).is_some() {
+                    (job.asked.workers, job.asked.machines) = (Some(None), Some(None));
+                }
             }
             _ => {}
         }
@@ -189,7 +193,7 @@ impl Cluster {
             run,
             engine,
             settings,
-            patch: job.patch(),
+            patch: job.asked.with_values_of(settings),
             order,
             advice,
             home,
@@ -236,7 +240,7 @@ impl Cluster {
     pub fn look_after(&self, recompute: bool, dead: &[String], interrupt: &Interrupt) -> anyhow::Result<()> {
         let run = Run { agents: self.agents.clone(), id: self.job.run };
         let errand = async {
-            match run.resume(self.job.patch(), recompute, dead).await {
+            match run.resume(self.job.asked.clone(), recompute, dead).await {
                 // The hosts are declared dead before the run is looked for.
                 Err(Error::NotFound(_)) if !recompute => Ok(()),
                 Ok(()) if recompute => Watch::start(&run).await?.end().await,
@@ -249,13 +253,13 @@ impl Cluster {
     /// Gives a finished run as many copies as the job's settings ask for.
     pub fn set_copies(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
         let run = Run { agents: self.agents.clone(), id };
-        // That key is then left out, so the run keeps its own.
-        let settings = Settings { held: false, ..self.job.settings.clone() };
-        self.run_errand(run.resume(tidewarp_client::SettingsPatch::of(&settings), false, &[]), interrupt)
+        let copies = SettingsPatch { copies: Some(self.job.settings.copies), ..SettingsPatch::default() };
+        self.run_errand(run.resume(copies, false, &[]), interrupt)
     }
 
     pub fn delete(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
-        self.run_errand(Run { agents: self.agents.clone(), id }.delete(), interrupt)
+        let run = Run { agents: self.agents.clone(), id };
+        self.run_errand(async { run.delete(&run.ticket().await?).await }, interrupt)
     }
 
     /// Deletes a run that may be going on, or may never have been submitted.
@@ -270,7 +274,8 @@ impl Cluster {
             }
             match run.cancel("it is no longer needed").await {
                 Err(Error::NotFound(_)) => Ok(()),
-                _ => run.delete().await,
+                Err(refusal) if refusal.is_overtaken() => Err(refusal),
+                _ => run.delete(&run.ticket().await?).await,
             }
         };
         self.run_errand(errand, interrupt)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidewarp_checkpoint::{HistoryId, Outcome, Settings, StopReason};
+use tidewarp_checkpoint::{HistoryId, Outcome, Settings, SettingsPatch, StopReason};
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Folder, Summary, TimelineRow, Writer, hex};
@@ -65,7 +65,7 @@ pub struct Order<'a> {
 pub struct RunFollower<'a> {
     pub run: Run,
     pub engine: &'a Engine,
-    pub patch: tidewarp_client::SettingsPatch,
+    pub patch: SettingsPatch,
     /// Whether this command has found that the run had never begun.
     pub is_new: Cell<bool>,
     pub settings: &'a Settings,
@@ -119,8 +119,8 @@ impl RunFollower<'_> {
                         return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
                     }
                     // A cancel has come first, which is no fault of the options.
-                    Err(Error::Refused(why)) if why.contains("has overtaken") => {
-                        return Err(Error::Stopped(why));
+                    Err(refusal) if refusal.is_overtaken() => {
+                        return Err(Error::Stopped(refusal.to_string()));
                     }
                     // It was stopped before its submission was answered.
                     Err(Error::NotFound(_)) => {
@@ -144,7 +144,7 @@ impl RunFollower<'_> {
         self.note_cluster();
         let present = run.agents.lineage().await?;
         let first = Request::note_try(self.home, present).map_err(local)?;
-        let leaves_copies = matches!(&self.engine, Engine::Cluster { job, .. } if !job.asks_for_copies);
+        let leaves_copies = matches!(&self.engine, Engine::Cluster { job, .. } if job.asked.copies.is_none());
         if let Err(failure) =
             run.submit(scenario, settings, leaves_copies, if is_new { present } else { first }).await
         {

@@ -17,7 +17,7 @@ pub use follower::Start;
 pub(crate) use follower::{Order, Tables};
 pub use local::checkpoints::LocalCheckpoints;
 pub use local::{LocalCluster, files as local_files};
-pub use reminder::remind;
+pub use reminder::{Reminder, remind};
 pub use summary::{missing_files, summarise};
 
 /// Runs a future, and leaves behind whatever it had started.

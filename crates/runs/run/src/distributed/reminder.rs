@@ -1,4 +1,4 @@
-//! What `resume` tells a cluster of runs whose results are all in their folder.
+//! What `resume` and `cancel` tell a cluster of runs whose results are all in their folder.
 
 use std::time::Duration;
 
@@ -19,16 +19,30 @@ const TIME_TO_BE_FOUND: Duration = Duration::from_secs(2);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 const MOST_AT_ONCE: usize = 8;
 
+/// The command that shows a run to be wanted.
+#[derive(Clone, Copy)]
+pub enum Reminder<'a> {
+    Resumption,
+    Cancel { reason: &'a str },
+}
+
 /// Tells the runs' cluster, if they had one, that they are still wanted. The folder needs no cluster, so a failure is only a warning.
-pub fn remind(engine: &Engine, access: &Access, runs: &[RunId]) {
+pub fn remind(engine: &Engine, access: &Access, runs: &[RunId], reminder: Reminder) {
     let (Engine::Cluster { urls, known, credentials, .. }, [_, ..]) = (engine, runs) else { return };
     let errand = async {
         let credentials = access.credentials(Some(credentials))?;
-        let agents = &access.recorded_agents(urls, known.as_ref(), &credentials)?;
+        let urls = [&access.cluster[..], urls].concat();
+        let agents = &access.recorded_agents(&urls, known.as_ref(), &credentials)?;
         timeout(TIME_TO_BE_FOUND, agents.agent()).await.ok().context("no agent answers")??;
         let remind = |id| async move {
             let run = Run { agents: agents.clone(), id };
-            match timeout(TIME_TO_ANSWER, run.remind()).await.ok().context("its answer is late")? {
+            let command = async {
+                match reminder {
+                    Reminder::Resumption => run.remind().await,
+                    Reminder::Cancel { reason } => run.cancel(reason).await,
+                }
+            };
+            match timeout(TIME_TO_ANSWER, command).await.ok().context("its answer is late")? {
                 Err(error) if !matches!(error, Error::NotFound(_)) && !run.is_deleted_by(&error) => {
                     Err(error.into())
                 }

@@ -1,0 +1,113 @@
+"""A command changes only what it names, undoes no later one, and acts only on what is current."""
+
+import http.client
+import json
+import shutil
+import signal
+from contextlib import closing
+
+import pytest
+from conftest import until
+
+SHORT = 2_000_000
+
+
+def view(cluster):
+    return until("the cluster's view", lambda: (it := cluster.ask("/cluster"))[0] == 200 and json.loads(it[1]))
+
+
+def ticket(cluster, run):
+    return int(until("a ticket", lambda: (it := cluster.ask(f"/runs/{run}/cancels"))[0] == 200 and it[1]))
+
+
+def copies(cluster, run):
+    text = until("the parts", lambda: (it := cluster.ask(f"/runs/{run}/tables/events/parts"))[0] == 200 and it[1])
+    return {len(part["urls"]) for part in json.loads(text)["parts"]}
+
+
+def test_resume_leaves_the_settings_that_it_is_not_given_though_its_folder_has_others(site):
+    cluster = site.cluster([0, 1]).start()
+    command = site.spawn("run", "run", site.scenario(1, 10_000_000), "--cluster", cluster.url(), "--out", "out")
+    (run,) = until("the run", cluster.states)
+    command.kill()
+    command.wait()
+    assert cluster.order(f"/runs/{run}/resume", "POST", {"settings": {"priority": "urgent"}}) == 204
+    for options in ([], ["--copies", 2], ["--lead", 3]):
+        assert cluster.order(f"/runs/{run}/cancel", "POST") == 204
+        command = site.spawn("resume", "resume", "out", *options)
+        (going,) = until("the resumption", lambda: view(cluster)["runs"])
+        command.kill()
+        command.wait()
+        assert going["priority"] == "urgent", options
+
+
+def test_resume_makes_the_copies_that_it_is_given_though_its_folder_records_them_already(site):
+    cluster = site.cluster([0, 1, 2]).start()
+    (site.folder / "s.toml").write_text(site.scenario(1).read_text().replace("200000000", str(SHORT)))
+    cluster.run("run", "s.toml", "--copies", 3, "--no-report", "--out", "out")
+    (run,) = cluster.states()
+    assert cluster.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 2}}) == 204
+    until("fewer copies", lambda: copies(cluster, run) == {2})
+    site.run("resume", "out", "--copies", 3, "--no-report")
+    until("the copies", lambda: copies(cluster, run) == {3}, 20)
+
+
+@pytest.mark.parametrize("has_ticket", [True, False])
+@pytest.mark.parametrize("body", [{"settings": {"held": True}}, {}], ids=["hold", "reminder"])
+def test_a_deletion_that_waits_at_a_paused_agent_undoes_no_later_command(site, has_ticket, body):
+    cluster = site.cluster([0, 1]).start()
+    run = cluster.finished(1, end=SHORT)
+    cluster.boot(2)
+    until("the guest", lambda: cluster.ask(f"/runs/{run}", machine=2)[0] == 200)
+    query = f"?after={ticket(cluster, run)}" if has_ticket else ""
+    paused, headers = cluster.agents.pop(2), {"Authorization": f"Bearer {site.token}"}
+    with closing(http.client.HTTPSConnection(site.address(2), timeout=120, context=site.tls)) as link:
+        link.request("GET", "/agent", headers=headers)
+        link.getresponse().read()
+        paused.send_signal(signal.SIGSTOP)
+        link.request("DELETE", f"/runs/{run}{query}", headers=headers)
+        assert cluster.order(f"/runs/{run}/resume", "POST", body) == 204
+        paused.send_signal(signal.SIGCONT)
+        assert link.getresponse().status in ((409, 503) if has_ticket else (503,))
+    assert cluster.states() == {run: "finished"}
+    assert cluster.order(f"/runs/{run}", "DELETE") == 204 and cluster.states() == {}
+
+
+def test_a_machine_that_was_only_stopped_is_awaited_by_hosts_that_are_restored_and_a_drained_one_is_not(site):
+    cluster = site.cluster([0, 1]).start(0, 1, 2, 3)
+    until("every machine", lambda: sum(bool(it["report"]) for it in view(cluster)["machines"]) == 4)
+    cluster.finished(1, end=SHORT)
+    site.run("drain", site.address(3))
+    cluster.kill(3)
+    cluster.agents[2].terminate()
+    cluster.agents.pop(2).wait()
+    cluster.kill()
+    assert [it["machine"] for it in view(cluster.start())["awaited"]] == [site.address(2)]
+
+
+def test_adopt_names_a_restored_backup_and_the_agent_goes_on_serving_its_own_folder(site):
+    cluster = site.cluster([0, 1]).start()
+    run, own = cluster.finished(1, end=SHORT), cluster.identity()
+    cluster.kill()
+    backups = [site.folder / f"d{machine}/saved-{own}" for machine in (0, 1)]
+    for backup in backups:
+        shutil.copytree(backup.with_name("saved"), backup)
+    before = site.files(*backups)
+    later = cluster.start().finished(2, end=SHORT)
+    listing = cluster.run("adopt", "--from", own).stdout
+    assert f"the folder `saved-{own}` at {site.address(0)}, {site.address(1)}" in listing
+    cluster.kill()
+    assert site.files(*backups) == before
+    for backup in backups:
+        shutil.rmtree(backup)
+    assert cluster.start().states() == {run: "finished", later: "finished"}
+
+
+def test_a_coordinator_that_cannot_read_the_record_calls_no_machine_down(site):
+    options = site.etcd()
+    etcd, cluster = site.processes[-1], site.cluster([0, 1, 2], *options).start()
+    coordinator = [site.address(it) for it in cluster.hosts].index(view(cluster)["coordinator"])
+    etcd.send_signal(signal.SIGSTOP)
+    cluster.kill(*(it for it in cluster.hosts if it != coordinator))
+    assert cluster.ask("/cluster")[0] == 503
+    assert "retired" not in cluster.run("retire", "--all-down", "--wait", "1s", code=3).stdout
