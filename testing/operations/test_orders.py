@@ -111,3 +111,40 @@ def test_a_coordinator_that_cannot_read_the_record_calls_no_machine_down(site):
     cluster.kill(*(it for it in cluster.hosts if it != coordinator))
     assert cluster.ask("/cluster")[0] == 503
     assert "retired" not in cluster.run("retire", "--all-down", "--wait", "1s", code=3).stdout
+
+
+def test_a_resumption_that_cannot_be_carried_out_leaves_a_run_going(site):
+    cluster = site.cluster([0, 1]).start()
+    run = cluster.submit(1, work_ns=10_000_000, patience={"secs": 600, "nanos": 0})
+    assert cluster.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 3}}) == 410
+    assert cluster.states() == {run: "running"}
+
+
+def test_a_run_that_is_given_more_memory_than_is_free_goes_back_to_the_queue(site):
+    cluster = site.cluster([0, 1]).start()
+    much = min(it["report"]["memory_bytes"] for it in view(cluster)["machines"] if it["report"]) * 3 // 5
+    one, other = (cluster.submit(1, work_ns=10_000_000, runs_at_once=2, memory=it) for it in (much, 16 << 20))
+    until("both runs", lambda: cluster.states() == {one: "running", other: "running"})
+    assert cluster.order(f"/runs/{other}/resume", "POST", {"settings": {"memory": much}}) == 204
+    assert cluster.states() == {one: "running", other: "queued"}
+
+
+def test_a_run_that_is_going_takes_up_a_further_checkpoint_that_adopt_brings(site):
+    hold = site.folder / "hold"
+    hold.write_text("1")
+    site.environment["TIDEWARP_HOLD"] = str(hold)
+    home = site.cluster([0, 1]).start()
+    run, own = home.submit(1, work_ns=150_000), home.identity()
+    home.kill()
+
+    hold.write_text("20000000")
+    away = site.cluster([0, 1], *site.etcd()).start()
+    away.run("adopt", "--from", own)
+    saved, origin = until("some events", lambda: away.status(run).get("events_committed")), away.identity()
+    away.kill()
+
+    hold.write_text("1")
+    home.start()
+    until("the run to go on", lambda: any(it["machines"] for it in view(home)["runs"]))
+    home.run("adopt", "--from", origin)
+    until("the further checkpoint", lambda: home.status(run).get("events_committed", 0) >= saved, 30)

@@ -153,6 +153,11 @@ impl Decisions {
         self.is_last(id) && self.pending().is_none()
     }
 
+    /// Whether it has given the run settings, whatever has come since.
+    pub fn has_settings_from(&self, id: CommandId) -> bool {
+        self.terms.has(id)
+    }
+
     pub fn is_last(&self, id: CommandId) -> bool {
         self.heads() == Heads::of(&[id])
     }

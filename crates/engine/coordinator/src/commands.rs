@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use tidewarp_catalog::{CommandId, Decisions, Detail, Entry, Item, SavedSettings, Standing, Ticket};
+use tidewarp_catalog::{CommandId, Decisions, Entry, Item, Standing, Ticket};
 use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, SettingsPatch, StopReason};
 use tidewarp_messages::{Command, Refusal};
 
@@ -137,10 +137,7 @@ impl Coordinator {
         match (self.record.entry(run), self.jobs.get(&run)) {
             _ if self.record.runs.is_deleted(run) => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
-            (Some(entry), _) => {
-                with_lost_settings(entry, &intent).into_iter().for_each(|entry| self.record.amend(entry));
-                Ok(Accepted::AwaitsDisks(Kind::Submission))
-            }
+            (Some(_), _) => Ok(Accepted::AwaitsDisks(Kind::Submission)),
             (None, Some(job)) if job.history != history => Err(Refusal::OtherScenario(run)),
             (None, _) if self.is_unreadable(run) => Err(Refusal::OtherFormat(run)),
             (None, None) => {
@@ -179,7 +176,8 @@ impl Coordinator {
             return Ok(Accepted::AwaitsJob);
         }
         let is_idle = would_change_nothing(&entry, &intent);
-        if entry.decisions.has_done(id) || (after.heads() != heads && is_idle) {
+        let is_carried_out = entry.decisions.has_done(id) || entry.decisions.has_settings_from(id);
+        if is_carried_out || (after.heads() != heads && is_idle) {
             return Ok(Accepted::AwaitsDisks(Kind::Resumption));
         }
         if after.heads() != heads && !is_repeat {
@@ -192,6 +190,7 @@ impl Coordinator {
                 "run {run} has had {MOST_COMMANDS} commands, and takes no more but a cancel; submit it under a new id"
             )));
         }
+        self.check_machines_for(now, &entry, &patch)?;
         let is_done = job.is_some_and(|job| job.has_done(&intent));
         let settings = job.and_then(Job::settings).filter(|_| !patch.is_empty()).cloned();
         let accepted = if is_done {
@@ -216,6 +215,17 @@ impl Coordinator {
         Ok(accepted)
     }
 
+    /// A run that is going would save nothing while it waited for the machines of copies that it has never had.
+    fn check_machines_for(&self, now: Duration, entry: &Entry, patch: &SettingsPatch) -> Result<(), Refusal> {
+        let present = self.roster.alive().iter().filter(|(_, it)| it.can_keep_copies()).count() as u32;
+        let is_too_many =
+            |&it: &u32| entry.outcome == Outcome::Running && it > present.max(entry.demand.copies);
+        let Some(copies) = patch.copies.filter(is_too_many) else { return Ok(()) };
+        let reason = StopReason::TooFewMachines { present, copies, absent: self.roster.absent() };
+        let may_come = !self.knows_all(now) || copies as usize <= self.roster.known().count();
+        Err(if may_come { Refusal::NotYet(reason.to_string()) } else { Refusal::Stopped(reason) })
+    }
+
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
         intent.patch().check().map_err(|reason| Refusal::BadInput(reason.into()))?;
         let run = history.run;
@@ -226,6 +236,7 @@ impl Coordinator {
             }
             // Any job saves a submission.
             Some(job) if job.is_submission() => {}
+            Some(job) if job.has_carried_out_resumption() => self.confirm(run, Kind::Resumption),
             _ => self.refuse_all(run, &Refusal::Overtaken(run)),
         }
         let mut job = Job::new(now, history, intent);
@@ -283,19 +294,6 @@ impl Coordinator {
         }
         Ok(Accepted::AwaitsDisks(Kind::Cancel))
     }
-}
-
-/// A run that was entered from its manifests has no settings for the queue to go by, but a repeat of its submission brings them.
-fn with_lost_settings(entry: &Entry, repeat: &Intent) -> Option<Entry> {
-    let is_lost = entry.outcome == Outcome::Running && entry.settings().is_none();
-    let agrees = |it: &&Settings| {
-        it.check().is_ok()
-            && (it.copies, it.most_runs_at_once(), it.held, Some(it.patience))
-                == (entry.demand.copies, entry.demand.runs_at_once, entry.is_held(), entry.patience())
-    };
-    let Intent::Submit { settings, .. } = repeat else { return None };
-    let settings = Some(settings).filter(|_| is_lost).filter(agrees)?;
-    Some(Entry { detail: Detail::Settings(SavedSettings::of(settings)), ..entry.clone() })
 }
 
 /// Whether the run is already as a resumption wants it, and no other command stands to change that.

@@ -7,7 +7,7 @@ use tidewarp_checkpoint::{
     CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, SettingsPatch, StopReason,
 };
 use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
-use tidewarp_model::Scenario;
+use tidewarp_model::{Scenario, Time};
 
 use super::attempts;
 use super::confirmation::Kind;
@@ -77,6 +77,10 @@ pub struct Job {
     pub last_epoch: Option<EpochId>,
     pub outlook: Outlook,
     intent: Intent,
+    /// Whether the run's entry shows that as done, which is a moment before its epoch has opened.
+    is_carried_out: bool,
+    /// The furthest checkpoint that an epoch has known of.
+    furthest_found: Time,
     /// From when it was due to go on, if it is held back for a last try.
     held_since: Option<Duration>,
     /// Known once a manifest has been read, if not before.
@@ -169,6 +173,8 @@ impl Job {
             suspects: Suspects::default(),
             follows_failure: false,
             intent,
+            is_carried_out: false,
+            furthest_found: 0,
             machines_tried: 0,
             machines_too_few: 0,
             had_idle_machines: false,
@@ -221,7 +227,7 @@ impl Job {
     }
 
     /// For a manifest that it has saved with these settings. Says whether that was at a user's command.
-    pub fn carry_out_command(&self, decisions: &mut Decisions, saved: &Settings) -> bool {
+    pub fn carry_out_command(&mut self, decisions: &mut Decisions, saved: &Settings) -> bool {
         match &self.intent {
             Intent::Submit { .. } => decisions.enter_submission(saved),
             // Any other command that is entered ends this job, unless it asks for the same.
@@ -231,7 +237,12 @@ impl Job {
                 .for_each(|id| decisions.carry_out(id, (!patch.is_empty()).then_some(saved))),
             Intent::Continue => return false,
         }
+        self.is_carried_out = true;
         true
+    }
+
+    pub fn has_carried_out_resumption(&self) -> bool {
+        self.is_carried_out && matches!(self.intent, Intent::Resume { .. })
     }
 
     /// Whether the run is going, and the command would change nothing.
@@ -436,6 +447,8 @@ impl Job {
                 // No other place lays a command's settings over the run's.
                 let merged = || Some(self.intent.patch().laid_over(&findings.settings(entry)?));
                 self.settings = self.settings.take().or_else(merged);
+                self.furthest_found =
+                    findings.manifests.iter().map(|it| it.gvt).fold(self.furthest_found, Time::max);
                 let goal = match self.intent {
                     Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
                     Intent::Resume { recompute: true, .. } => Goal::Recompute,
@@ -461,13 +474,15 @@ impl Job {
                     let settings = self.settings.clone().expect("work comes from a command or a manifest");
                     let demand = Demand::of(&info.spec, &settings);
                     let (run, pool) = (self.history.run, Pool::of(context.roster));
-                    if matches!(self.intent, Intent::Resume { .. })
-                        && context.queue.loses_turn(run, demand, settings.priority)
+                    let planned = findings.machines_planned();
+                    if let Intent::Resume { patch, .. } = &self.intent
+                        && (context.queue.loses_turn(run, demand, settings.priority)
+                            || !patch.is_empty()
+                                && context.queue.has_outgrown(run, demand, &settings, planned, &pool))
                     {
                         context.events.push(JobEvent::LostTurn);
                         return Ok(());
                     }
-                    let planned = findings.machines_planned();
                     let is_to_wait = findings.invitation.as_ref().is_some_and(|it| it.working.is_empty());
                     let allotment =
                         turn(run, demand, &settings, planned, &pool, context).filter(|_| !is_to_wait);
@@ -515,6 +530,12 @@ impl Job {
                 self.stage = Stage::Active(Epoch::begin(plan, context));
             }
             Stage::Active(epoch) => {
+                if let Some(gvt) =
+                    brought_checkpoint(self.history, epoch, context).filter(|&it| it > self.furthest_found)
+                {
+                    self.furthest_found = gvt;
+                    return Err(EpochEnd::Leave("a further checkpoint has been brought in".into()));
+                }
                 let is_loading = |it| context.roster.is_loading(it, self.history.run);
                 if context.is_review_due
                     && epoch.has_opened()
@@ -707,11 +728,28 @@ impl Job {
         }
     }
 
+    /// Whether the run is going, and may lack nothing but what settings need that it has never had. It then goes on with its own.
+    fn fails_only_its_command(&self, reason: &StopReason, entry: &Entry) -> bool {
+        let is_for_new_settings = match *reason {
+            StopReason::TooFewMachines { present, .. } | StopReason::DisksFull { present, .. } => {
+                present >= entry.demand.copies
+            }
+            StopReason::NoRoom(_) => self.settings != entry.settings(),
+            _ => false,
+        };
+        let is_pending = matches!(self.intent, Intent::Resume { .. }) && !self.is_carried_out;
+        is_pending && is_for_new_settings && entry.outcome == Outcome::Running
+    }
+
     fn give_up(&self, reason: StopReason, context: &mut JobContext) {
         context.events.extend(self.last_epoch.filter(|_| !self.may_be_saved).map(JobEvent::Discard));
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
         let epoch = context.record.epoch;
-        let stopped = context.record.entry(self.run()).map(|entry| entry.after_stopping(reason.clone()));
+        let entry = context.record.entry(self.run());
+        if entry.is_some_and(|entry| self.fails_only_its_command(&reason, entry)) {
+            return context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
+        }
+        let stopped = entry.map(|entry| entry.after_stopping(reason.clone()));
         if stopped.as_ref().is_none_or(|entry| entry.outcome != Outcome::Finished) {
             context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
         }
@@ -740,6 +778,19 @@ fn turn(
         let offer = context.queue.offer(run, demand, settings, context.record, pool);
         if let Offer::Allotment(allotment) = offer { Some(allotment) } else { None }
     })
+}
+
+/// The time of a checkpoint that a member has from another record, as by adoption, and that the run has yet to reach.
+fn brought_checkpoint(history: HistoryId, epoch: &Epoch, context: &JobContext) -> Option<Time> {
+    let entry = context.record.entry(history.run);
+    let entry = entry
+        .filter(|it| context.is_review_due && it.standing == Standing::CatchingUp && epoch.has_opened())?;
+    let members =
+        context.roster.holdings(history.run).filter(|(it, ..)| epoch.members.tree.rank(it).is_some());
+    let manifests = members.filter_map(|(.., held)| held).flat_map(|it| &it.manifests).map(|it| &it.summary);
+    let brought =
+        manifests.filter(|it| it.history == history && it.id.epoch.lineage != context.record.lineage());
+    brought.map(|it| it.gvt).max().filter(|&gvt| gvt > entry.gvt)
 }
 
 /// For when no manifest is at hand. The roster remembers those of the machines that have gone.

@@ -509,7 +509,12 @@ impl Coordinator {
             let short_since = self.earlier_shortages.remove(&entry.saved);
             self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
         }
-        for entry in self.queue.serve(now, queued, &mut self.record, &Pool::of(&self.roster)) {
+        // The queue goes by a run's settings, so one that only its manifests tell of first has an epoch to read them.
+        let (unread, queued): (Vec<_>, Vec<_>) = queued
+            .into_iter()
+            .partition(|it| it.settings().is_none() && !self.queue.at_end.contains(&it.run()));
+        let served = self.queue.serve(now, queued, &mut self.record, &Pool::of(&self.roster));
+        for entry in served.into_iter().chain(unread) {
             self.start_run(now, Job::new(now, entry.history, Intent::Continue));
         }
     }
@@ -528,6 +533,10 @@ impl Coordinator {
         let job = self.jobs.remove(&run);
         let had_survey = self.repairs.interrupt(run);
         if let Some(job) = &job {
+            // Whatever ends the job, its command has taken effect.
+            if job.has_carried_out_resumption() {
+                self.confirm(run, confirmation::Kind::Resumption);
+            }
             self.queue.end(run);
             self.foresight.note_end(run, self.telemetry.get(&run).map_or(&[], Telemetry::work));
             attempts::forget(&mut self.record, run);
@@ -640,7 +649,7 @@ impl Coordinator {
                     if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
                 if self
                     .jobs
-                    .get(&run)
+                    .get_mut(&run)
                     .is_some_and(|job| job.carry_out_command(&mut entry.decisions, &settings))
                 {
                     self.record.decide(entry);

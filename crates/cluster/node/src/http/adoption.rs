@@ -23,7 +23,7 @@ use super::{Api, Failure, Shared};
 use crate::saved::{Account, ForeignCopy, Home, Kinship, Order, Owner, Portion};
 
 const MOST_ASKED_AT_ONCE: usize = 32;
-/// So many entries fit the body of a request.
+/// A machine links the files of so many at a time.
 const MOST_RUNS_IN_AN_ORDER: usize = 400;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -19,6 +19,8 @@ use super::{ForeignCopy, Home, Owner};
 /// An [`Order`] whose manifests are being linked. It takes effect for a run once the catalog has that.
 const UNDER_WAY: &str = "adoption-under-way";
 const MOST_ASKED_AT_ONCE: usize = 32;
+/// Half of what an agent takes in such a request.
+const MOST_BYTES_OF_ENTRIES: usize = 512 << 10;
 
 /// From the coordinator to a machine.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,7 +54,7 @@ impl Order {
         };
         let accounts = give_all(machines.iter().map(|it| (it.clone(), self.clone())).collect()).await?;
         let mut catalog = Catalog::from_iter(accounts.iter().flat_map(|it| it.entries.clone()));
-        let mut rounds = [BTreeMap::new(), BTreeMap::new()];
+        let mut rounds = [BTreeMap::<_, Vec<_>>::new(), BTreeMap::new()];
         for (&run, &scenario) in &self.runs {
             let of_run = |it: &Account| {
                 Vec::from_iter(it.manifests.iter().filter(|it| it.history.run == run).cloned())
@@ -74,16 +76,33 @@ impl Order {
             holders
                 .truncate(disks.iter().filter(|it| !it.is_empty()).count().max((!new.contains(&run)).into()));
             for (rank, (machine, _)) in holders.into_iter().enumerate() {
-                let blank = || Self { from: self.from, runs: BTreeMap::new(), entries: Some(Vec::new()) };
-                let order = rounds[rank.min(1)].entry(machine.clone()).or_insert_with(blank);
-                order.runs.insert(run, scenario);
-                order.entries.get_or_insert_default().extend(item.clone());
+                rounds[rank.min(1)].entry(machine.clone()).or_default().push((run, scenario, item.clone()));
             }
         }
         for round in rounds {
-            give_all(round.into_iter().collect()).await?;
+            let orders = round.into_iter().flat_map(|(machine, runs)| {
+                Self::to_enter(self.from, runs).into_iter().map(move |order| (machine.clone(), order))
+            });
+            give_all(orders.collect()).await?;
         }
         Ok(())
+    }
+
+    /// As few as fit the bodies of requests. Each run comes with its scenario, and what the catalog is to gain.
+    pub(super) fn to_enter(from: Owner, runs: Vec<(RunId, u64, Option<Item>)>) -> Vec<Self> {
+        let (mut orders, mut room) = (Vec::new(), 0);
+        for (run, scenario, item) in runs {
+            let bytes = postcard::experimental::serialized_size(&item).expect("plain data always encodes");
+            if bytes > room {
+                orders.push(Self { from, runs: BTreeMap::new(), entries: Some(Vec::new()) });
+                room = MOST_BYTES_OF_ENTRIES;
+            }
+            room = room.saturating_sub(bytes);
+            let order = orders.last_mut().expect("there is no room until there is one");
+            order.runs.insert(run, scenario);
+            order.entries.get_or_insert_default().extend(item);
+        }
+        orders
     }
 }
 

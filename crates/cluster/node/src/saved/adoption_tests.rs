@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use tidewarp_catalog::{Decisions, Item, Ticket};
 use tidewarp_checkpoint::{Manifest, PieceStore, RunId, Storage};
 use tidewarp_fixtures::{FINAL, HISTORY, epoch, manifest};
 
@@ -43,6 +44,19 @@ fn a_folder_is_needed_while_the_home_lacks_a_piece_or_has_it_damaged() {
             PieceStore(&own).piece(piece).unwrap();
         }
     }
+}
+
+#[test]
+fn large_entries_are_spread_over_orders_that_an_agent_takes() {
+    let mut decisions = Decisions::default();
+    (0..1000).for_each(|it| _ = decisions.enter_reminder(Ticket(it).id_for(&())));
+    let item = |run| Item::CalledOff(run, decisions.clone().into());
+    let orders =
+        Order::to_enter(Some(THERE), (0..400).map(RunId).map(|it| (it, 1, Some(item(it)))).collect());
+    assert!(orders.iter().all(|it| postcard::to_stdvec(it).unwrap().len() < 1 << 20));
+    let entered = |it: &Order| Vec::from_iter(it.entries.iter().flatten().map(Item::run));
+    assert!(orders.iter().all(|it| it.runs.keys().copied().eq(entered(it))));
+    assert!(orders.iter().flat_map(entered).eq((0..400).map(RunId)));
 }
 
 #[test]

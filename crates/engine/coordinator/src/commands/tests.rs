@@ -442,6 +442,31 @@ fn a_hold_that_has_failed_spares_its_run_until_it_is_withdrawn() {
 }
 
 #[test]
+fn a_resumption_that_has_taken_effect_is_not_refused_for_a_cancel() {
+    let mut coordinator = coordinator(cancelled());
+    let resumption = resumption(Some(3), at_first());
+    refusal(&mut coordinator, resumption.clone());
+    let saved = Entry { outcome: Outcome::Running, ..coordinator.record.entry(HISTORY.run).unwrap().clone() };
+    let event = crate::context::JobEvent::Saved(saved, Settings { copies: 3, ..Settings::default() }.into());
+    coordinator.apply(Duration::ZERO, HISTORY.run, event, &mut Recorder::new("a".into()));
+    let seen = ticket(&coordinator, 1);
+    assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, seen)), None);
+    assert_eq!(refusal(&mut coordinator, resumption), None);
+    assert_eq!(coordinator.confirmations.len(), 3);
+    assert!(coordinator.record.runs.decisions(HISTORY.run).cancel().is_some());
+}
+
+#[test]
+fn a_run_that_only_its_manifests_tell_of_has_an_epoch_though_it_is_not_its_turn() {
+    let mut going = entry(&manifest(2, 50), Standing::Current);
+    (going.history.run, going.turn) = (RunId(8), tidewarp_catalog::Turn::Started);
+    let mut coordinator = in_office(record_with(&[going, Entry::found(&manifest(2, 0).summary())]));
+    coordinator.serve_queue(Duration::ZERO);
+    assert_eq!(coordinator.queue.turn(HISTORY.run), tidewarp_catalog::Turn::Queued);
+    assert!(coordinator.jobs.contains_key(&HISTORY.run));
+}
+
+#[test]
 fn a_command_needs_most_of_etcds_hosts_even_if_the_coordinator_reaches_fewer() {
     let is_confirmed = |machines: [&str; 2]| {
         let (mut coordinator, later) = (coordinator(Outcome::Running), Duration::from_secs(2));

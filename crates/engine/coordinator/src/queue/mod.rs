@@ -282,6 +282,22 @@ impl Queue {
                 && demand.runs_at_once.is_some_and(|limit| self.class_of(demand).count() > limit as usize)
     }
 
+    /// Whether a run has started, and with these settings would no longer fit in memory beside the others.
+    pub fn has_outgrown(
+        &self,
+        run: RunId,
+        demand: Demand,
+        settings: &Settings,
+        planned: u32,
+        pool: &Pool,
+    ) -> bool {
+        let Some(allotment) = self.allotment_of(run, planned, pool) else { return false };
+        let allotment = demand.runs_at_once.map_or(allotment, |_| ALL_MACHINES);
+        let wanted = settings.machines.unwrap_or(allotment).min(pool.machines()) as usize;
+        let claim = self.memory.claim(run, Wish::of(demand, settings.priority), settings, wanted);
+        self.memory.with_room(run, claim, pool).len() < wanted
+    }
+
     /// The allotment of a run that has started. `planned` is what its manifest says.
     ///
     /// It has none yet if it was started with a limit, or by a coordinator that was lost before it saved one. Then it
@@ -391,7 +407,7 @@ impl Queue {
     }
 }
 
-/// Those of a run that only its manifests tell of are not known until it has had an epoch.
+/// Those of a run that only its manifests tell of are not known until it has had an epoch, which it gets at once.
 pub fn settings_of(entry: &Entry) -> Settings {
     entry.settings().unwrap_or_default()
 }
