@@ -25,10 +25,10 @@ pub enum Mark {
     Restated,
     /// A holder has told a machine with a surplus copy that it has its own.
     ProofGiven,
-    ProofRenewed,
     SurplusFreed,
-    /// On a proof whose giver had lost its copy in the second since.
+    /// On a proof whose giver had lost its copy since.
     SurplusFreedAfterLoss,
+    SurplusPutBack,
     Cut,
     Assembly,
     ManifestSent,
@@ -128,6 +128,9 @@ pub enum Mark {
     Recomputing,
     CancelConfirmed,
     LateCommandRefused,
+    LateDeletionRefused,
+    /// A late copy of a resumption whose settings had taken effect.
+    LateRepeatConfirmed,
     /// A cancel of a run that was not yet listed has been confirmed.
     CalledOff,
     /// No copy in reach had those, and the record was begun anew.

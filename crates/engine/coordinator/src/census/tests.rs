@@ -380,7 +380,9 @@ fn what_a_refused_submission_left_can_be_deleted_once_every_host_is_heard() {
     let delete = |census, run| {
         let mut coordinator = in_office(Record { census, ..record_with(&[]) });
         coordinator.hear_disk("b", &[], holdings(std::slice::from_ref(&left)));
-        coordinator.delete(run).map(|()| coordinator.record.runs.is_deleted(run))
+        coordinator
+            .delete(run, coordinator.record.runs.decisions(run).ticket(0))
+            .map(|()| coordinator.record.runs.is_deleted(run))
     };
     assert_eq!(delete(Census::Complete, left.run()), Ok(true));
     assert_eq!(delete(Census::Complete, RunId(1)), Err(Refusal::UnknownRun(RunId(1))));
@@ -392,7 +394,12 @@ fn what_a_refused_submission_left_can_be_deleted_once_every_host_is_heard() {
 fn a_record_from_a_backup_is_no_better_than_a_new_one() {
     let mut coordinator = in_office(record_with(&[entry(&manifest(2, 50), Current)]));
     let later = AgentHeartbeat { highest_epoch: epoch(5), ..heartbeat() };
+    let (before, mut outbox) = (coordinator.record.clone(), Recorder::new("a".into()));
     coordinator.hear_agent(Duration::ZERO, &"b".into(), later, holdings(&[]));
+    // It may have been deposed, until the register takes a write that it has made since.
+    coordinator.take_recorded(&before, &mut outbox);
+    assert_eq!(coordinator.record.lineage(), before.lineage());
+    coordinator.take_recorded(&coordinator.record.clone(), &mut outbox);
     let coordinator = coordinator.after(&[both(stopped(5, 70))]);
     assert_eq!((coordinator.own().published_gvt(), &coordinator.own().outcome), (None, &cancelled()));
     let record = coordinator.record;

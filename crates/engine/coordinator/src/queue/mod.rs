@@ -23,6 +23,7 @@ use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, Priority, RunId, S
 use tidewarp_messages::validation::MOST_WORKERS_ON_A_MACHINE;
 
 use super::roster::Roster;
+use super::spacing::Spacing;
 use crate::{Entry, Record, Turn};
 
 /// The allotment of a run that has the cluster to itself, and so takes in any machine that joins.
@@ -63,6 +64,8 @@ struct Means {
     memory_bytes: u64,
     /// See [`Roster::fullness`].
     fullness: u64,
+    /// See [`Spacing::turn`].
+    turn: (usize, usize),
 }
 
 impl Pool {
@@ -76,11 +79,19 @@ impl Pool {
                         cores: it.cores.min(MOST_WORKERS_ON_A_MACHINE),
                         memory_bytes: it.memory_bytes,
                         fullness: roster.fullness(at),
+                        turn: (0, 0),
                     },
                 )
             })
             .collect(),
         )
+    }
+
+    /// For a run with so many copies. It is then given machines that can keep those among themselves, and needs no others.
+    pub fn spaced(roster: &Roster, copies: usize) -> Self {
+        let (mut pool, spacing) = (Self::of(roster), Spacing::of(roster, copies));
+        pool.0.iter_mut().for_each(|(machine, means)| means.turn = spacing.turn(machine));
+        pool
     }
 
     fn machines(&self) -> u32 {
@@ -282,6 +293,22 @@ impl Queue {
                 && demand.runs_at_once.is_some_and(|limit| self.class_of(demand).count() > limit as usize)
     }
 
+    /// Whether a run has started, and with these settings would no longer fit in memory beside the others.
+    pub fn has_outgrown(
+        &self,
+        run: RunId,
+        demand: Demand,
+        settings: &Settings,
+        planned: u32,
+        pool: &Pool,
+    ) -> bool {
+        let Some(allotment) = self.allotment_of(run, planned, pool) else { return false };
+        let allotment = demand.runs_at_once.map_or(allotment, |_| ALL_MACHINES);
+        let wanted = settings.machines.unwrap_or(allotment).min(pool.machines()) as usize;
+        let claim = self.memory.claim(run, Wish::of(demand, settings.priority), settings, wanted);
+        self.memory.with_room(run, claim, pool).len() < wanted
+    }
+
     /// The allotment of a run that has started. `planned` is what its manifest says.
     ///
     /// It has none yet if it was started with a limit, or by a coordinator that was lost before it saved one. Then it
@@ -379,6 +406,7 @@ impl Queue {
                 others().count(),
                 !own.contains(machine),
                 fullness.unwrap_or(0),
+                pool.0.get(machine).filter(|_| wanted > 1).map(|it| it.turn),
             )
         });
         let mut is_chosen = vec![false; machines.len()];
@@ -391,7 +419,7 @@ impl Queue {
     }
 }
 
-/// Those of a run that only its manifests tell of are not known until it has had an epoch.
+/// Those of a run that only its manifests tell of are not known until it has had an epoch, which it gets at once.
 pub fn settings_of(entry: &Entry) -> Settings {
     entry.settings().unwrap_or_default()
 }

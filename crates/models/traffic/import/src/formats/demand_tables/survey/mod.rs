@@ -6,24 +6,30 @@ mod expansion;
 mod listing;
 mod loading;
 mod roles;
+mod single_trips;
 
 use rustc_hash::FxHashMap;
 
 use super::DemandFile;
-use super::departures::Departures;
+use super::arrivals;
+use super::departures::{Clock, Departures};
 use super::figures::{Axis, Figures, NO_LABEL};
 use super::labels::{Counted, Subject};
 use super::other_columns::OtherColumns;
 use super::volumes::{self, Volume};
 use crate::formats::table::{Column, Table};
-use crate::notes::{Kind, Notes};
+use crate::notes::{Kind, Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::Result;
-use crate::reading::{Entry, Reading, Role, lists, names};
+use crate::reading::{Entry, Reading, Role, lists, names, words_of};
 use companions::Companions;
 use expansion::Expansion;
 use listing::Listing;
+use single_trips::Identities;
+
+/// A table with so many rows, and a volume of 1 in each, is a list of trips.
+const LEAST_ROWS_OF_ONES: usize = 8;
 
 pub struct Survey<'a> {
     file: &'a DemandFile,
@@ -40,8 +46,11 @@ pub struct Survey<'a> {
     companions: Companions,
     /// Only a list of trips with ids has one.
     listing: Option<Listing>,
+    identities: Option<Identities>,
     counted: Counted,
     pub lists_trips: bool,
+    /// Whether a column of trips has a figure other than 1.
+    has_volumes: bool,
     pub figures: Figures,
 }
 
@@ -103,13 +112,29 @@ impl<'a> Survey<'a> {
         if lists_trips {
             departures.expect_single_trips();
         }
+        if let Some((start, end)) = departures.column.zip(departures.end) {
+            let volume = volumes.iter().find(|it| !it.is_tentative).map(|it| it.at);
+            let rows = arrivals::Rows { are_listed: lists_trips, volume, are_weighted: weight.is_some() };
+            let (label, name) = (table.label(end), file_name(&file.path));
+            if arrivals::are_in(table, [start, end], rows) {
+                notes.remark(format!(
+                    "`{label}` of {name} is passed over, as the time at which a trip arrives"
+                ));
+                departures.end = None;
+            } else if lists_trips && volume.is_none() {
+                notes.guess(format!("the trips of each row of {name} leave until its `{label}`, since those times are round (state it as \"ignored\" in demand.toml)"));
+            }
+        }
         if let Some(at) = weight {
             volumes.push(Volume { at, title: Default::default(), is_tentative: false });
         }
+        let counts_vehicles = |&Volume { at, .. }: &Volume| {
+            lists("count of vehicles", table.heading(Some(at)))
+                || words_of(table.label(at)).iter().skip(1).any(|word| lists("count of vehicles", word))
+                    && lists("volume", table.heading(Some(at)))
+        };
         let counted = match () {
-            () if volumes.iter().any(|it| lists("count of vehicles", table.heading(Some(it.at)))) => {
-                Counted::Vehicles
-            }
+            () if volumes.iter().any(counts_vehicles) => Counted::Vehicles,
             () if table.heading(mode).starts_with("trip_mode") => Counted::Persons,
             () if table.headings().any(|it| it.split('_').any(|word| word == "person")) => {
                 Counted::PerhapsPersons
@@ -121,6 +146,7 @@ impl<'a> Survey<'a> {
         let is_multiplied = !lacks_volumes || is_scaled || is_weighted;
         let companions = Companions::beside(&file.path, table, is_multiplied, notes)?;
         let listing = trip.filter(|_| lists_trips).map(|trip| Listing::new(table, trip, ends));
+        let identities = (lists_trips && !companions.exist).then(|| Identities::of(table)).flatten();
         let keys = [
             ("sample_rate", sample_rate),
             ("origin", ends[0]),
@@ -145,8 +171,10 @@ impl<'a> Survey<'a> {
             expansion,
             companions,
             listing,
+            identities,
             counted,
             lists_trips,
+            has_volumes: false,
             figures: Figures::default(),
         })
     }
@@ -170,8 +198,8 @@ impl<'a> Survey<'a> {
             // Its other columns only describe the trips.
             Vec::from_iter(table.unread_columns()).into_iter().for_each(|at| _ = table.take(at));
         }
-        // By each time as it is written: whether any of its rows has trips.
-        let mut times = FxHashMap::<Box<str>, bool>::default();
+        // For a project's table: by a time as it is written, the other labels and the column, whether any row has trips.
+        let mut times = FxHashMap::<(String, Vec<u32>, usize), bool>::default();
         table.each_row(|row| {
             let [origin, destination] = ends.map(|(end, names_nodes)| {
                 let id = row.required_id(end)?;
@@ -200,6 +228,7 @@ impl<'a> Survey<'a> {
                     }
                     None => return Err(row.empty(Some(at))),
                 };
+                self.has_volumes |= !is_tentative && self.weight.is_none() && figure != 1.0 && figure != 0.0;
                 volume = if is_tentative { volume } else { figure.max(volume) };
                 own.extend((figure > 0.0).then_some((at as u32, figure)));
             }
@@ -208,17 +237,12 @@ impl<'a> Survey<'a> {
                 if let Some(listing) = &mut self.listing {
                     listing.add(row, self.companions.party(row)?);
                 }
+                self.identities.iter_mut().for_each(|identities| identities.add(row));
                 volume *= factor;
                 // In a list of trips, a weight is a survey's.
                 self.expansion
                     .count(volume, if self.lists_trips && self.weight.is_some() { volume } else { factor });
                 own.iter_mut().for_each(|(_, figure)| *figure *= factor);
-            }
-            if let Some(time) = row.text(self.departures.column).filter(|_| !sure.is_empty()) {
-                match times.get_mut(time) {
-                    Some(has_trips) => *has_trips |= !own.is_empty(),
-                    None => _ = times.insert(time.into(), !own.is_empty()),
-                }
             }
             others.look_at(row, volume);
             for (axis, name) in self.axes.iter_mut().zip(&mut names) {
@@ -231,6 +255,16 @@ impl<'a> Survey<'a> {
                     _ => axis.label(row),
                 };
             }
+            if let Some(time) = row.id(self.departures.column).filter(|_| self.options.are_inherited) {
+                let time = row.text(self.departures.end).map_or(time.into(), |end| format!("{time}-{end}"));
+                let labels =
+                    self.axes.iter().zip(&names).filter(|(axis, _)| !matches!(axis.subject, Subject::Time));
+                let labels = Vec::from_iter(labels.map(|(_, &label)| label));
+                for at in sure.iter().map(|it| it.at) {
+                    *times.entry((time.clone(), labels.clone(), at)).or_default() |=
+                        own.iter().any(|it| it.0 == at as u32);
+                }
+            }
             for &(column, figure) in &own {
                 names[self.axes.len()] = column;
                 self.figures.add(&names, [origin.clone()?, destination.clone()?], figure, row.line());
@@ -238,8 +272,9 @@ impl<'a> Survey<'a> {
             Ok(())
         })?;
         table.check_total_rows(&Vec::from_iter(sure.iter().map(|volume| volume.at)))?;
-        notes.reading.zeros.has_periods |=
-            self.departures.are_given() && times.values().any(|has_trips| !has_trips);
+        let (zeros, empty) = (&mut notes.reading.zeros, times.iter().filter(|(_, has_trips)| !**has_trips));
+        zeros.periods.extend(empty.map(|((time, ..), _)| self.file.hours_of(time)));
+        zeros.are_left_out |= self.lists_trips || self.departures.key == "depart";
         notes.reading.copies = notes.reading.copies.max(self.expansion.copies());
         for volume in self.volumes.iter().filter(|volume| volume.is_tentative && leads[volume.at] < 0) {
             let entry = &mut self.columns[volume.at];
@@ -263,6 +298,20 @@ impl<'a> Survey<'a> {
         self.volumes.iter().all(|volume| volume.is_tentative)
             && !self.expansion.is_given()
             && !self.companions.has_rates()
+    }
+
+    /// Whether each row is one trip, or one of a sample, so that no row can be the total or the repeat of others.
+    pub fn has_a_row_for_each_trip(&self) -> bool {
+        let is_a_list_of_ones = self.volumes.len() == 1 && self.figures.all.len() >= LEAST_ROWS_OF_ONES;
+        !self.has_volumes && (self.lists_trips || is_a_list_of_ones)
+    }
+
+    pub fn is_weighted(&self) -> bool {
+        self.weight.is_some()
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.departures.clock()
     }
 
     /// The last axis is that of the columns.
