@@ -21,6 +21,9 @@ Otherwise each row is one trip: none is a total, and the doubts are whether some
 **The checks.** `drawn_shapes.rs` writes one demand as pairs, flows and single trips, with and without ids, and with columns that do and do not matter. It demands the right trips by hour, and that nothing which does not matter is asked about.
 It found that dates under an unknown heading passed beside repeated pairs. Of 64 imports in 62 earlier reproducers, and six published networks, every `network.bin` was the same before and after, or was refused both times.
 
+A tester who wrote none of it then found eight more within minutes. Two were our own doing: one word of a heading was enough to ask, so `fare_amount` and `day_part` refused ordinary lists, and their drafts were wrong.
+That is the very mistake that we had set out to mend. Those headings now count only whole, and where no role can mend a table it gets no draft.
+
 **The cost.** These are processor seconds and peak memory for reading a million rows, alternately on crowded cores, in the tests' build.
 
 | | before | after |

@@ -6,8 +6,8 @@
 
 **The cause, as it was.** `OtherColumns::doubt` stops looking for times once any column says when the trips leave (`!says.when`).
 
-**The fix.** A column of AM and PM is asked about if no departure is after 13:00, and one of minutes if all are whole hours.
+**The fix.** A column of AM and PM is refused if no departure is after 13:00, and one of minutes if all are whole hours.
 
-**The test.** `each_doubt_is_named_and_its_draft_gives_the_likely_trips` in `crates/models/traffic/import/tests/import/doubtful_tables.rs`.
+**The test.** `what_no_role_can_mend_is_refused_with_no_draft` in `crates/models/traffic/import/tests/import/doubtful_tables.rs`.
 
 **The cost.** The user must join the two columns.

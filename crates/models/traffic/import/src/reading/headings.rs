@@ -188,7 +188,10 @@ fn split_span(text: &str) -> (Option<String>, String) {
     let start = text.find(|letter: char| letter.is_ascii_digit()).unwrap_or(0);
     let (before, rest) = text.split_at(start);
     let span = rest.trim_end_matches([')', ']']);
-    let is_a_clock = span.contains(':') || (span.len() == 9 && span < "1950");
+    let hours = span.strip_suffix('h').filter(|it| !it.contains('h')).map(str::trim_end);
+    let has_a_unit = hours.is_some() || ["am", "pm"].iter().any(|half| span.to_lowercase().ends_with(half));
+    let span = hours.unwrap_or(span);
+    let is_a_clock = has_a_unit || span.contains(':') || (span.len() == 9 && span < "1950");
     match parse_span(span) {
         Some(_) if before.is_empty() || is_a_clock => (Some(span.into()), before.into()),
         _ => (None, text.into()),

@@ -30,6 +30,12 @@ fn each_doubt_is_named_and_its_draft_gives_the_likely_trips() {
         ("trip_id,o,d,car,truck\n1,A,D,9,2\n2,A,B,0,2\n", "as many as `truck` says", 13),
         ("o,d,depart,n\nA,D,07:00,9\nA,D,08:00,4\n", "as many as `n` says", 13),
         ("o,d,volume,visitor_trips\nA,D,9,4\n", "whether `visitor_trips` counts trips", 9),
+        ("o,d,depart,purpose,Fahrten\nA,D,07:00,work,9\nA,D,07:00,shop,4\n", "as many as `Fahrten` says", 13),
+        ("o,d,hour,pcu\nA,D,7,9\nA,D,8,4\n", "as many as `pcu` says", 13),
+        ("o,d,depart,travday\nA,D,07:03,Mon\nA,D,07:09,Tue\n", "by the column `travday`", 1),
+        ("o,d,depart,tdaydate\nA,D,07:03,20310505\nA,D,07:09,20310506\n", "by the column `tdaydate`", 1),
+        ("o,d,scen_id,trips\nA,D,1,9\nA,D,2,8\nA,B,1,4\nA,B,2,3\n", "by the column `scen_id`", 13),
+        ("o,d,car_trips,auto_2045\nA,D,13,20\n", "and for 2045", 13),
         ("o,d,car,car_2045\nA,D,13,20\n", "and for 2045", 13),
         ("o,d,class,trips\nA,D,Car,13\nA,D,2045 Car,20\n", "and for 2045", 13),
         (
@@ -44,10 +50,6 @@ fn each_doubt_is_named_and_its_draft_gives_the_likely_trips() {
         ("o,d,class,trips\nA,D,Leicht,90\nA,D,Schwer,10\nA,D,Kfz,100\n", "`Kfz` equals", 100),
         ("o,d,stat,value\nA,D,Estimate,13\nA,D,Margin of error,4\n", "by the column `stat`", 13),
         ("o,d,mode,is_driver,trips\nA,D,car,1,13\nA,D,car,0,4\n", "drivers and of their passengers", 13),
-        ("trip_id,o,d,depart,am_pm\n1,A,D,7:30,AM\n2,A,D,5:30,PM\n", "by the column `am_pm`", 2),
-        ("trip_id,o,d,depart_hour,depart_minute\n1,A,D,7,10\n2,A,D,8,45\n", "`depart_minute`", 2),
-        ("person_id,vehicle_id,o,d,depart\n1,7,A,D,07:03\n2,7,A,D,07:03\n", "repeat the `vehicle_id`", 2),
-        ("trip_id,o,d,depart\n7,A,D,07:03\n7,A,D,07:03\n", "repeat the `trip_id`", 2),
     ] {
         let said = with(demand).refusal(&[]);
         assert!(said.contains(says), "{said}");
@@ -65,6 +67,15 @@ fn ordinary_tables_that_look_like_those_are_read() {
             2,
         ),
         ("trip_id,o,d,depart,speed,Alter\n1,A,D,07:03:20,31,41\n2,A,B,08:11:00,44,33\n", 2),
+        (
+            "trip_id,o,d,depart,fare_amount,stop_count,vehicle_age,num_autos\n1,A,D,07:03,9,2,4,2\n2,A,B,08:11,7,3,5,2\n",
+            2,
+        ),
+        (
+            "trip_id,o,d,depart,day_part,end_date,day_id\n1,A,D,07:03,early,2031-05-06,11\n2,A,B,23:51,late,2031-05-07,21\n",
+            2,
+        ),
+        ("o,d,trips,fare_amount,vehicle_age\nA,D,13,9,4\n", 13),
         ("o,d,depart,weight,day_of_week\nA,D,07:03,9,Tue\nA,B,07:09,4,Wed\n", 13),
         ("trip_id,o,d,depart,tod\n1,A,D,07:30,AM\n2,A,D,17:30,PM\n", 2),
         ("trip_id,o,d,depart,time_of_day\n1,A,D,07:30,Morning\n2,A,D,17:30,Evening\n", 2),
@@ -85,6 +96,23 @@ fn ordinary_tables_that_look_like_those_are_read() {
 }
 
 #[test]
+fn what_no_role_can_mend_is_refused_with_no_draft() {
+    let quarter =
+        rows("o,d,depart,date", 90, |at| format!("A,D,07:03,2031-{:02}-{:02}", 1 + at / 28, 1 + at % 28));
+    for (demand, says) in [
+        ("trip_id,o,d,depart,am_pm\n1,A,D,7:30,AM\n2,A,D,5:30,PM\n", "each whole time in one cell"),
+        ("trip_id,o,d,depart,half\n1,A,D,7:30,A\n2,A,D,5:30,P\n", "each whole time in one cell"),
+        ("trip_id,o,d,depart_hour,depart_minute\n1,A,D,7,10\n2,A,D,8,45\n", "each whole time in one cell"),
+        ("person_id,vehicle_id,o,d,depart\n1,7,A,D,07:03\n2,7,A,D,07:03\n", "repeat the `vehicle_id`"),
+        ("trip_id,o,d,depart\n7,A,D,07:03\n7,A,D,07:03\n", "repeat the `trip_id`"),
+        (&quarter, "too many values for a draft"),
+    ] {
+        let said = with(demand).refusal(&[]);
+        assert!(said.contains(says) && !said.contains("[[table]]"), "{said}");
+    }
+}
+
+#[test]
 fn an_end_is_a_periods_unless_it_is_one_trips_arrival() {
     for heading in ["agent_id,o,d,start,end,volume", "row,o,d,start,end,weight"] {
         let import = with(&format!("{heading}\n1,A,D,06:00,09:00,6\n")).import(&[]);
@@ -99,6 +127,9 @@ fn an_end_is_a_periods_unless_it_is_one_trips_arrival() {
 #[test]
 fn times_are_not_taken_for_the_nights() {
     assert_eq!(hours(&with("o,d,Cars (17:00-18:00),Trucks (17:00-18:00)\nA,D,2,1\n").import(&[])), [17; 3]);
+    for span in ["5pm-6pm", "5-6 PM", "17-18h"] {
+        assert_eq!(hours(&with(&format!("o,d,Trips ({span})\nA,D,2\n")).import(&[])), [17; 2], "{span}");
+    }
     assert!(with("o,d,Trips (PM)\nA,D,2\n").refusal(&[]).contains("nothing says when that is"));
     for demand in [
         "o,d,period,trips\nA,D,12:00-1:00,2\n",

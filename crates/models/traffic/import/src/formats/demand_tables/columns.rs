@@ -82,11 +82,11 @@ pub fn read(
         others.doubt_weights(&mut reading, &table);
         survey.doubt_counts(&mut reading, &mut table, &others);
     }
-    survey.doubt_repeated_ids(&mut reading);
+    survey.refuse_repeated_ids(&table)?;
     doubt_car_units(&mut reading, &table, file, &says, notes);
     others.doubt_parties(&mut reading, &table);
     let rows = Rows { twins, may_span_days: is_a_list && !survey.is_weighted(), clock: survey.clock() };
-    others.doubt(&mut reading, &table, &says, &rows, &file.modes);
+    others.doubt(&mut reading, &table, &says, &rows, &file.modes)?;
     reading.settle(|statement| file.draft(files, &statement))?;
     if !survey.lists_trips && survey.volumes.iter().all(|volume| volume.is_tentative) {
         let fix = "add a column headed volume or trips, or name it as `column` in demand.toml";

@@ -1,7 +1,5 @@
 //! The roles of the labels in a column of modes or classes.
 
-use std::collections::BTreeSet;
-
 use super::DemandFile;
 use crate::formats::modes::Modes;
 use crate::reading::{Entry, Meaning, Name, Role, lists, words_of};
@@ -188,10 +186,17 @@ pub fn doubt_years(entries: &mut [Entry]) {
     };
     let Some(first) = entries.iter().filter_map(year).min() else { return };
     let undated = entries.iter().filter(|it| it.role.vehicles().is_some() && year(it).is_none());
-    let undated = BTreeSet::from_iter(undated.map(|it| words_of(&it.name).concat()));
+    let undated = Vec::from_iter(undated.map(|it| words_of(&it.name).join(" ")));
     for entry in entries {
         let Some(own) = year(entry) else { continue };
-        let has_a_base = undated.contains(&words_of(&entry.name).concat().replace(&own.to_string(), ""));
+        let rest = words_of(&entry.name.replace(&own.to_string(), " ")).join(" ");
+        let name = Name::new(&rest);
+        let is_its_base = |other: &String| {
+            let base = Name::new(other);
+            *other == rest
+                || (name.likely_meaning().is_some() && name.includes(&base) && base.includes(&name))
+        };
+        let has_a_base = undated.iter().any(is_its_base);
         if has_a_base || own != first {
             let base = if has_a_base { "a year that it does not name".into() } else { first.to_string() };
             entry.role = Role::Ignored;

@@ -9,6 +9,7 @@ use super::columns::Says;
 use super::departures::Clock;
 use crate::formats::modes::Modes;
 use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day, split_date};
+use crate::problem::Result;
 use crate::reading::{Entry, Meaning, Name, Reading, Role, Vehicles, lists, names, words_of};
 
 /// So many different values are enough to tell what a column holds.
@@ -108,14 +109,32 @@ impl OtherColumns {
         reading.labels.push((entry.name.clone(), values.iter().map(label).collect()));
     }
 
-    pub fn doubt(self, reading: &mut Reading, table: &Table, says: &Says, rows: &Rows, modes: &Modes) {
+    pub fn doubt(
+        self,
+        reading: &mut Reading,
+        table: &Table,
+        says: &Says,
+        rows: &Rows,
+        modes: &Modes,
+    ) -> Result<()> {
         let mut labels = reading.labels.iter().flat_map(|(_, labels)| labels);
         let has_riders = labels.any(|it| it.role == Role::NotDriven && names_riders(&modes.name(&it.name)));
         let unexplained = self.unexplained_twins(table, &rows.twins);
         for other in &self.columns {
             let heading = table.heading(Some(other.at));
-            let finding = (other.completes_times(heading, rows.clock))
-                .or_else(|| other.gives_times(heading).filter(|_| !says.when))
+            let refuse = |what: &str, fix: &str| {
+                let problem = format!("by the column `{}`, the rows {what}", table.label(other.at));
+                Err(table
+                    .heading_place()
+                    .error(problem, format!("{fix}; or state it as \"ignored\" in demand.toml")))
+            };
+            if other.completes_times(heading, rows.clock) {
+                return refuse(
+                    "leave at other times than their departures say",
+                    "write each whole time in one cell, as in 5:30 PM",
+                );
+            }
+            let finding = (other.gives_times(heading).filter(|_| !says.when))
                 .or_else(|| other.gives_modes(modes).filter(|_| !says.class))
                 .or_else(|| other.marks_riders(heading, modes).filter(|_| !has_riders))
                 .or_else(|| other.gives_cases(heading, rows))
@@ -125,6 +144,12 @@ impl OtherColumns {
             let Some(Finding { what, role, left_out }) = finding.filter(|_| entry.doubt.is_none()) else {
                 continue;
             };
+            if !left_out.is_empty() && other.values.len() >= MOST_VALUES {
+                return refuse(
+                    what,
+                    "it has too many values for a draft, so keep only the rows that are to be driven",
+                );
+            }
             entry.doubt = Some(format!("by the column `{}`, the rows {what}", entry.name));
             (entry.role, entry.total) = (role, None);
             let label = |(value, &trips): (&String, &f64)| {
@@ -136,10 +161,11 @@ impl OtherColumns {
                 reading.labels.push((entry.name.clone(), other.values.iter().map(label).collect()));
             }
         }
+        Ok(())
     }
 
     /// The pairs of twins, as rows, that no column of known parts tells apart either.
-    fn unexplained_twins(&self, table: &Table, twins: &[Vec<u32>]) -> Vec<[usize; 2]> {
+    pub fn unexplained_twins(&self, table: &Table, twins: &[Vec<u32>]) -> Vec<[usize; 2]> {
         let parts =
             Vec::from_iter(self.columns.iter().filter(|it| it.names_parts(table.heading(Some(it.at)))));
         let row = |line: &u32| self.lines.partition_point(|it| it < line);
@@ -189,10 +215,12 @@ impl Other {
     }
 
     /// The half of the day, or the minutes, beside the column of departures.
-    fn completes_times(&self, heading: &str, clock: Clock) -> Option<Finding> {
+    fn completes_times(&self, heading: &str, clock: Clock) -> bool {
         let halves = Vec::from_iter(self.values.keys().map(|it| it.to_lowercase().replace('.', "")));
-        let has_halves =
-            halves.iter().any(|it| it == "pm") && halves.iter().all(|it| it == "am" || it == "pm");
+        let is_half = |text: &String, half: &str| text == half || *text == half[..1];
+        let has_halves = halves.iter().any(|it| is_half(it, "pm"))
+            && halves.iter().all(|it| is_half(it, "am") || is_half(it, "pm"))
+            && (halves.len() > 1 || halves[0].len() > 1);
         let is_of_departures = |word: &str| {
             lists("minutes", word) || ["depart", "departure", "dep", "start", "time"].contains(&word)
         };
@@ -202,11 +230,7 @@ impl Other {
             && self
                 .figures()
                 .is_some_and(|all| all.iter().all(|&it| it < 60.0) && all.iter().any(|&it| it > 0.0));
-        (has_halves && clock.may_have_twelve_hours || has_minutes && clock.has_whole_hours).then_some(Finding {
-            what: "leave at other times than their departures say. Write each whole time in one cell, as in 5:30 PM",
-            role: Role::Ignored,
-            left_out: Vec::new(),
-        })
+        has_halves && clock.may_have_twelve_hours || has_minutes && clock.has_whole_hours
     }
 
     fn gives_times(&self, heading: &str) -> Option<Finding> {
@@ -267,11 +291,16 @@ impl Other {
 
     fn gives_cases(&self, heading: &str, rows: &Rows) -> Option<Finding> {
         let is_a_year = |value: &String| value.parse().is_ok_and(|year| (1950..2200).contains(&year));
-        let is_a_date =
-            |value: &String| value.len() >= 6 && split_date(&format!("{value} ")) == (Some(value), "");
-        let has_dates = self.values.keys().all(is_a_date);
-        let has_days =
-            has_dates || has_word(heading, "days") && !lists("period", heading) && !heading.contains("birth");
+        let is_a_day = |value: &String| {
+            let is_packed = value.len() == 8
+                && value.parse().is_ok_and(|it: u32| {
+                    (1950_0101..2200_0000).contains(&it) && it % 100 <= 31 && it / 100 % 100 <= 12
+                });
+            let is_a_date = value.len() >= 6 && split_date(&format!("{value} ")) == (Some(value), "");
+            is_packed || is_a_date || lists("names of days", value)
+        };
+        let has_dates = self.values.keys().all(is_a_day) && !has_word(heading, "other dates");
+        let has_days = has_dates || lists("days", heading);
         let has_cases = match rows.twins.is_empty() {
             true => {
                 heading.split('_').any(|word| lists("cases", word) && word != "year")
@@ -301,8 +330,9 @@ impl Other {
     }
 
     fn tells_apart(&self, heading: &str, twins: &[[usize; 2]]) -> Option<Finding> {
-        let is_a_measure =
-            self.figures().is_some() && heading.rsplit('_').next().is_some_and(|it| lists("measures", it));
+        let ends_with = |list| heading.rsplit('_').next().is_some_and(|word| lists(list, word));
+        let has_codes = ends_with("codes") && 2 * self.values.len() <= self.marks.len();
+        let is_a_measure = self.figures().is_some() && ends_with("measures") && !has_codes;
         let has_labels = self.values.len() < MOST_VALUES && !is_a_measure;
         let tells_apart = has_labels && twins.iter().any(|&pair| self.differs_in(pair) == Some(true));
         let what = "of one pair of zones differ, and nothing says which of them to add up";

@@ -139,19 +139,19 @@ pub fn find(
     Ok(all)
 }
 
-/// Such as `visitor_trips`, `airport taxis` or `n`.
+/// Such as `visitor_trips`, `airport taxis` or `n`, but not `vehicle_age`, `stop_count` or `is_truck`.
 pub fn speaks_of_trips(label: &str) -> bool {
-    let is_driven = Name::new(label)
-        .likely_meaning()
-        .is_some_and(|it| !matches!(it, Meaning::NoTraffic | Meaning::Buses));
     let words = words_of(label);
-    let is_a_count = |word: &String| {
-        lists("may count", word) || ["trips", "volume", "flow", "demand"].contains(&word.as_str())
-    };
+    let is_driven = |meaning| !matches!(meaning, Meaning::NoTraffic | Meaning::Buses);
+    let ends_with_vehicles = words.last().and_then(|word| Name::new(word).meaning()).is_some_and(is_driven);
     let is_a_flag = words.first().is_some_and(|word| ["is", "has"].contains(&word.as_str()));
-    (is_driven || words.iter().any(is_a_count))
-        && !is_a_flag
-        && !words.iter().any(|word| lists("persons", word))
+    let is_of_persons = words.iter().any(|word| lists("persons", word));
+    (ends_with_vehicles || names_trips(label)) && !is_a_flag && !is_of_persons
+}
+
+pub fn names_trips(label: &str) -> bool {
+    lists("may count", label)
+        || words_of(label).iter().any(|word| names("speaks of trips").contains(&word.as_str()))
 }
 
 /// A lone `Total` is not the volume if, in the first row, it is the sum of columns that may not all be driven.

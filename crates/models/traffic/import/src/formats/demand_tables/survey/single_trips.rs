@@ -7,8 +7,9 @@ use rustc_hash::FxBuildHasher;
 
 use super::Survey;
 use crate::formats::demand_tables::other_columns::OtherColumns;
-use crate::formats::demand_tables::volumes::{role, speaks_of_trips};
+use crate::formats::demand_tables::volumes::{names_trips, role};
 use crate::formats::table::{Column, Table};
+use crate::problem::Result;
 use crate::reading::{Headings, Reading, Role, Sense, lists, words_of};
 
 /// Ids that are numbered within a household repeat by chance, though in fewer rows than this.
@@ -54,21 +55,26 @@ impl Survey<'_> {
         let is_of_persons = table.headings().any(|it| ["person_id", "household_id", "tour_id"].contains(&it));
         let has_modes = table.headings().any(|it| it == "trip_mode");
         let unknown = titles.iter().filter(|(_, title)| title.sense == Sense::Unknown).count();
-        let may_be_summed = !is_of_persons
-            && (unknown == 1 || (unknown > 1 && self.listing.is_none()))
-            && self.clock().is_coarse
-            && self.figures.repeated_pairs(|_| true) == 0;
+        let is_coarse = !is_of_persons && self.clock().is_coarse;
+        let look_summed = is_coarse
+            && !titles.is_empty()
+            && others.unexplained_twins(table, &self.figures.some_twins()).is_empty();
+        let is_the_one_unknown = unknown == 1 || self.listing.is_none();
         for (at, title) in titles {
             let label = table.label(at);
             let may_count = match title.sense {
-                Sense::Measure => false,
-                _ if title.counts_persons || lists("party", label) => false,
-                _ if has_modes && lists("of a tour", label) => false,
+                _ if lists("party", label) || (has_modes && lists("of a tour", label)) => false,
                 _ if is_of_persons => lists("may count", label),
-                Sense::Trips | Sense::Unclear(_) => true,
-                Sense::Unknown if speaks_of_trips(label) => true,
+                Sense::Measure => {
+                    look_summed && ["pcu", "pce", "average", "mean"].contains(&table.heading(Some(at)))
+                }
+                _ if title.counts_persons => look_summed,
+                _ if names_trips(label) || lists("volume", label) => true,
+                Sense::Trips | Sense::Unclear(_) => is_coarse,
                 Sense::Unknown => {
-                    may_be_summed && !words_of(label).iter().any(|word| lists("parts of the trips", word))
+                    look_summed
+                        && is_the_one_unknown
+                        && !words_of(label).iter().any(|word| lists("parts of the trips", word))
                 }
             };
             if may_count {
@@ -81,10 +87,10 @@ impl Survey<'_> {
         }
     }
 
-    /// Asks if rows that would each get a vehicle have the same id, zones and departure.
-    pub fn doubt_repeated_ids(&self, reading: &mut Reading) {
+    /// Rows that would each get a vehicle may have the same id, zones and departure.
+    pub fn refuse_repeated_ids(&self, table: &Table) -> Result<()> {
         let Some(identities) = self.identities.as_ref().filter(|it| !self.columns[it.at].is_stated) else {
-            return;
+            return Ok(());
         };
         let is_a_vehicle = |names: &Vec<u32>| {
             let mut entries = names.iter().enumerate().filter_map(|(axis, &name)| self.entry(axis, name));
@@ -106,12 +112,12 @@ impl Survey<'_> {
             && !self.has_volumes
             && repeats as f64 > CHANCE * keys.len() as f64
         {
-            let entry = &mut reading.columns[identities.at];
-            entry.doubt = Some(format!(
-                "{repeats} rows repeat the `{}`, zones and departure of another, so they may share its vehicle. If they \
-                 do, keep only one row of each",
-                entry.name
+            let id = table.label(identities.at);
+            return Err(table.heading_place().error(
+                format!("{repeats} rows repeat the `{id}`, zones and departure of another, so they may share its vehicle"),
+                "keep one row for each vehicle; or if each row is one, state that column as \"trip_id\" in demand.toml",
             ));
         }
+        Ok(())
     }
 }
