@@ -3,6 +3,8 @@
 import itertools
 import os
 import random
+import shutil
+from pathlib import Path
 
 import office
 import pytest
@@ -60,3 +62,20 @@ def test_a_ranked_project_is_appraised_as_its_own_comparison_is(draw):
     more = figures("more", [*names, "again"])
     assert list(more.loc["again"]) == list(more.loc["idle"]) == list(ranked.loc["idle"])
     assert not [line for line in said if "made again" in line and "first-plans" not in line and "usual" not in line]
+
+
+def test_work_that_goes_on_from_a_ranking_is_whole_if_that_loses_its_tables_or_it_is_recomputed():
+    links = drawn_grid(random.Random(0))
+    files = [office.write(f"{name}.toml", "[[widen]]", f"links = ['{link}']") for name, link in zip("ab", links, strict=False)]
+    tidewarp.rank(office.study(period="07:00-08:00"), files[:1], "board", seeds=2, iterations=2, elasticity=-0.3, **QUIET)
+
+    def go_on(name):
+        more, maps = tidewarp.rank("board", files[1:], f"{name}-more", **QUIET), tidewarp.compare("board", files[0], name, **QUIET)
+        assert (maps.path / "base/links.parquet").exists()
+        return more.summary["digest"], maps.summary["digest"], maps.surplus().to_csv()
+
+    expected = go_on("calm")
+    assert tidewarp.resume("calm", recompute=True, progress=False).surplus().to_csv() == expected[2]
+    for run in Path("board/runs").glob("seed-*"):
+        shutil.rmtree(run)
+    assert go_on("rough") == expected

@@ -45,6 +45,14 @@ impl Chain<'_> {
         }
     }
 
+    /// As [`Self::keep`], for tables that are about to be read. Those that a lender no longer had are made again.
+    pub(crate) fn retrieve(&mut self, id: &str) -> Result<()> {
+        if self.has_discarded(id) && !self.had_finished() {
+            self.secure(id)?;
+        }
+        self.keep(id)
+    }
+
     /// Enters the lender's run of this name, if it has this fingerprint and the chain has none of its own.
     pub(crate) fn borrow(&mut self, name: &str, fingerprint: &str) -> Result<()> {
         let Some(Lender { folder, record }) =
@@ -59,6 +67,8 @@ impl Chain<'_> {
         let files = entry.place.hash().and_then(|_| entry.read(folder).ok());
         let place = files.as_ref().and(entry.place.hash()).cloned().map_or(Place::Discarded, Place::Folder);
         let entry = Entry { place, held_as: None, ..entry.clone() };
+        // Outputs that are written from borrowed runs alone must not pass for the old ones of a chain that starts again.
+        self.begin_work()?;
         self.unsaved.add(&entry.run.id, files);
         self.add(entry)?;
         if self.unsaved.may_wait(true) { Ok(()) } else { self.save() }

@@ -360,7 +360,7 @@ impl<'a> Chain<'a> {
 
     /// Copies a run's tables into the folder, if they are not there, for the command to read.
     pub fn fetch(&mut self, id: &str) -> anyhow::Result<EarlierRun> {
-        self.keep(id)?;
+        self.retrieve(id)?;
         Ok(earlier_runs(self.tables_of(self.entry_of(id)?)?).named(id))
     }
 

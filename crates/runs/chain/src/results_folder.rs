@@ -193,7 +193,7 @@ fn try_into(
     // With a cluster the command's cores are idle, so they sum the parts for the report as those come.
     let (mut for_agents, mut begun, is_followed) = (None, None, chain.is_on_cluster() && saved.is_none());
     if finished.is_none() {
-        inputs.iter().try_for_each(|input| chain.keep(input))?;
+        inputs.iter().try_for_each(|input| chain.retrieve(input))?;
         chain.begin_work()?;
         if chain.request.engine.job().is_some() {
             let scenario = chain.with_what_agents_lack(scenario.clone(), inputs)?;

@@ -56,7 +56,7 @@ pub fn write_case(
     skim_period_ms: Option<Time>,
 ) -> Result<()> {
     // A release that wrote none of this let go of the runs.
-    if chain.has_discarded(&last.loading.id) {
+    if chain.had_finished() && chain.has_discarded(&last.loading.id) {
         return Ok(());
     }
     let plans = chain.fetch(&last.plans.id)?;
