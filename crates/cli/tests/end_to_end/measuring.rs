@@ -295,6 +295,14 @@ fn a_comparisons_changes_are_means_over_its_seeds_with_their_margins_and_its_war
 fn files_that_leave_a_doubt_are_refused() {
     let rig = studied();
     let far = r#"{"features":[{"properties":{"name":"A"},"geometry":{"type":"Polygon","coordinates":[[[8,50],[9,50],[9,51]]]}}]}"#;
+    let squares = |properties: [&str; 2]| {
+        let square =
+            r#""geometry":{"type":"Polygon","coordinates":[[[-1e6,-1e6],[1e6,-1e6],[1e6,1e6],[-1e6,1e6]]]}"#;
+        format!(
+            r#"{{"features":[{}]}}"#,
+            properties.map(|own| format!(r#"{{"properties":{{{own}}},{square}}}"#)).join(",")
+        )
+    };
     for (option, text, says) in [
         ("zone-data", "zone_id,jobs\n9,1\n", "file:2: the network has no zone `9`"),
         ("zone-data", "zone_id,jobs\n1,1\n1,2\n", "file:3: zone `1` has another row"),
@@ -304,6 +312,12 @@ fn files_that_leave_a_doubt_are_refused() {
         ("rates", "class,speed_mph,co2_g_per_km\ncar,10,1\n", "no row is for the class `truck`"),
         ("rates", "class,speed_mph,co2_g_per_km\nall,10,1\ntrukcs,10,9\n", "no class `trukcs`"),
         ("districts", far, "no node is in any district"),
+        ("districts", &squares([r#""name":"County""#, r#""name":"City""#]), "`City` and `County` overlap"),
+        (
+            "districts",
+            &squares([r#""county":1,"ward":1"#, r#""county":1,"ward":2"#]),
+            "several have the `county` 1",
+        ),
     ] {
         rig.write("file", text);
         rig.refuses(&format!("measure study --{option} file --out measures"), says);

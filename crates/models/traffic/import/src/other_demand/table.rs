@@ -30,7 +30,7 @@ pub struct Table {
     pub volumes: Vec<Volume>,
     /// With those that it names and gives no trips.
     pub classes: Vec<ClassId>,
-    /// The times in which it gives some class no trips. `None` for one whose hours are not known.
+    /// The times in all or part of which it gives some class no trips. `None` for one whose hours are not known.
     pub empty_periods: Vec<Option<Period>>,
     /// Whether its rows are trips or moments.
     pub is_a_list: bool,

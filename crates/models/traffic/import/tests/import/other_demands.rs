@@ -327,3 +327,19 @@ fn a_list_of_tables_may_not_change_a_class() {
     });
     assert_eq!(are_refused, [true, true, true, false]);
 }
+
+#[test]
+fn a_profile_that_empties_an_hour_moves_its_trips() {
+    for (heading, keys) in [("trips", "period = '06:00-09:00'"), ("06:00-09:00", "")] {
+        let list = |profile: &str| format!("[[table]]\nfile = 'base.csv'\n{keys}\nprofile = {profile}\n");
+        let import = star()
+            .with("base.csv", format!("o,d,{heading}\n1,2,600\n"))
+            .with("demand.toml", list("[1, 2, 1]"))
+            .with("own.toml", list("[0, 2, 2]"))
+            .import(&[]);
+        assert!(
+            matches!(totals(&import.other_demand("own.toml", None).unwrap()), [149..=151, 150]),
+            "{heading}"
+        );
+    }
+}

@@ -1,6 +1,6 @@
 //! The zones and the user's districts that trips and links are in, and the zones' jobs.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,6 +15,8 @@ const ZONE_IDS: [&str; 3] = ["zone_id", "zone", "taz"];
 const NAMES: [&str; 4] = ["district", "district_id", "name", "id"];
 /// The district of whatever is in none of the user's.
 const ELSEWHERE: &str = "(elsewhere)";
+/// Two districts may have this share of the smaller one's nodes in common.
+const MOST_SHARED: f64 = 0.25;
 
 pub struct ZoneData {
     rows: Vec<ZoneRow>,
@@ -86,12 +88,8 @@ impl ZoneData {
 impl Districts {
     pub fn read(file: &Path) -> Result<Self> {
         let district = |(feature, number): (&Value, usize)| {
-            let mut properties = feature["properties"].as_object().into_iter().flatten();
-            let name = NAMES
-                .iter()
-                .find_map(|name| properties.clone().find(|(key, _)| key.eq_ignore_ascii_case(name)));
-            let (_, name) =
-                name.or(properties.next()).with_context(|| format!("feature {number} has no `name`"))?;
+            let name = name_of(feature).or(properties(feature).next().map(|(_, first)| first));
+            let name = name.with_context(|| format!("feature {number} has no `name`"))?;
             let coordinates = feature["geometry"]["coordinates"].clone();
             let polygons: Vec<Vec<Vec<Vec<f64>>>> = match feature["geometry"]["type"].as_str() {
                 Some("Polygon") => vec![serde_json::from_value(coordinates)?],
@@ -107,19 +105,55 @@ impl Districts {
         let read = || {
             let json: Value =
                 serde_json::from_str(std::fs::read_to_string(file)?.trim_start_matches('\u{feff}'))?;
-            json["features"]
-                .as_array()
-                .context("it has no features")?
-                .iter()
-                .zip(1..)
-                .map(district)
-                .collect::<Result<_>>()
+            let features = json["features"].as_array().context("it has no features")?;
+            check_unnamed(features)?;
+            features.iter().zip(1..).map(district).collect::<Result<_>>()
         };
         Ok(Self(
             file.into(),
             read().with_context(|| format!("{}: cannot read the districts as GeoJSON", file.display()))?,
         ))
     }
+}
+
+fn properties(feature: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    feature["properties"].as_object().into_iter().flatten()
+}
+
+fn name_of(feature: &Value) -> Option<&Value> {
+    NAMES.iter().find_map(|name| Some(properties(feature).find(|(key, _)| key.eq_ignore_ascii_case(name))?.1))
+}
+
+/// A feature with no name goes by its first property, which may be that of a county with many wards.
+fn check_unnamed(features: &[Value]) -> Result<()> {
+    let mut by_first = HashMap::new();
+    for feature in features.iter().filter(|it| name_of(it).is_none()) {
+        let Some((key, first)) = properties(feature).next() else { continue };
+        ensure!(
+            by_first.entry(first).or_insert(feature)["properties"] == feature["properties"],
+            "its features have no `name`, and several have the `{key}` {first}; call the property that names a district `name`"
+        );
+    }
+    Ok(())
+}
+
+/// Given the districts that each node is in. Neighbours that were drawn apart may share a few along their border.
+fn check_overlaps(all: &[BTreeSet<&str>]) -> Result<()> {
+    let (mut sizes, mut shared) = (HashMap::<_, f64>::new(), BTreeMap::<_, f64>::new());
+    for names in all {
+        for (place, &name) in names.iter().enumerate() {
+            *sizes.entry(name).or_default() += 1.0;
+            names.iter().skip(place + 1).for_each(|&other| *shared.entry([name, other]).or_default() += 1.0);
+        }
+    }
+    for ([one, other], nodes) in shared {
+        ensure!(
+            nodes <= MOST_SHARED * sizes[one].min(sizes[other]),
+            "the districts `{one}` and `{other}` overlap, and a trip counts in only one; measure each from a file of its own, \
+             or cut the one out of the other"
+        );
+    }
+    Ok(())
 }
 
 /// The network's projection, if it has a known one, and the longitudes and latitudes that GeoJSON usually has.
@@ -181,9 +215,13 @@ impl Areas {
                 let name = |lp| {
                     let at = if roads.is_imported() { roads.position(lp)? } else { roads.location(lp) };
                     let at = systems.as_ref().map_or(Some(at), |systems| in_degrees(systems, at))?;
-                    outlines.iter().find(|(_, outline)| outline.encloses(at)).map(|(name, _)| name.as_str())
+                    let around = outlines.iter().filter(|(_, outline)| outline.encloses(at));
+                    Some(BTreeSet::from_iter(around.map(|(name, _)| name.as_str())))
                 };
-                let names: Vec<_> = (0..roads.intersections).into_par_iter().map(name).collect();
+                let all: Vec<_> =
+                    (0..roads.intersections).into_par_iter().map(|lp| name(lp).unwrap_or_default()).collect();
+                check_overlaps(&all).with_context(|| file.display().to_string())?;
+                let names = Vec::from_iter(all.iter().map(|own| own.first().copied()));
                 let (file, system) =
                     (file.display(), roads.coordinate_system().unwrap_or("those of its nodes"));
                 ensure!(

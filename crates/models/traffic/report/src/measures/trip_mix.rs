@@ -6,9 +6,12 @@ use super::Measured;
 use super::areas::Areas;
 use super::seeds::TripGroup;
 
-/// By the zone of origin, and then by the zone of destination and the class: the trips and their minutes.
+/// The zone of destination, and the class.
+type Kind = (Option<u32>, u32);
+
+/// By the zone of origin and then by kind, the trips and their minutes.
 #[derive(Default)]
-pub struct TripMix(HashMap<u32, HashMap<(Option<u32>, u32), [f64; 2]>>);
+pub struct TripMix(HashMap<u32, HashMap<Kind, [f64; 2]>>);
 
 /// One zone's, by names, which another import shares.
 type Kinds<'a> = BTreeMap<(Option<&'a str>, &'a str), [f64; 2]>;
@@ -41,7 +44,7 @@ impl Measured {
     }
 
     fn kinds(&self, zone: u32) -> Option<Kinds<'_>> {
-        let named = |(&(goal, class), &sums): (&(Option<u32>, u32), &[f64; 2])| {
+        let named = |(&(goal, class), &sums): (&Kind, &[f64; 2])| {
             let goal = goal.map(|zone| self.areas.zones[zone as usize].0.as_str());
             ((goal, self.roads.rules.classes[class as usize].name.as_str()), sums)
         };

@@ -271,6 +271,11 @@ impl<'a> Departures<'a> {
                 0 => Profile::even(Period { length: slice as u32, ..period }),
                 _ => self.file.profile_over(period, self.options)?,
             };
+            notes
+                .reading
+                .zeros
+                .periods
+                .extend(self.file.empties_a_part(self.options).then_some(Some(period)));
             profiles[*number as usize] = trips.add_profile(departures);
         }
         Ok(profiles)

@@ -99,6 +99,11 @@ impl DemandFile {
             .ok_or_else(|| at.error(format!("`{name}` is one class too many"), "merge some classes"))
     }
 
+    /// Whether its profile gives some part of each period no trips.
+    fn empties_a_part(&self, options: &Options) -> bool {
+        (if self.profile.is_empty() { &options.profile } else { &self.profile }).contains(&0.0)
+    }
+
     /// Of a period that is written out, or that it has a name for.
     fn hours_of(&self, period: &str) -> Option<Period> {
         parse_span(period).and_then(Period::checked).or(self.periods.get(&period.to_lowercase()).copied())
@@ -310,6 +315,7 @@ fn add(
         zeros.classes.extend(class.as_ref().and_then(|name| file.modes.class(name).ok()));
         zeros.periods.extend(period.as_ref().map(|name| file.hours_of(name)));
     }
+    zeros.periods.extend((file.empties_a_part(options) && trips.has_untimed_cells()).then_some(Some(period)));
     if trips.tables_total() * file.scale.unwrap_or(1.0) == 0.0 {
         zeros.classes.extend(file.modes.class(class_name).ok().filter(|_| !says.class));
         zeros.periods.push((!says.when).then_some(period));
