@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tidewarp_catalog::{CommandId, Decisions, Detail, Entry, Heads, Item, SavedSettings, Standing, Ticket};
-use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
+use serde::Serialize;
+use tidewarp_catalog::{CommandId, Decisions, Entry, Item, Standing, Ticket};
+use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, SettingsPatch, StopReason};
 use tidewarp_messages::{Command, Refusal};
 
 use super::confirmation::Kind;
@@ -23,6 +24,14 @@ enum Accepted {
     AwaitsDisks(Kind),
     /// The same, once the run's job has saved its opening manifest.
     AwaitsJob,
+}
+
+/// What a resumption's id is made from, besides its ticket.
+#[derive(Serialize)]
+struct Resumption<'a> {
+    #[serde(with = "tidewarp_format::tolerant")]
+    patch: &'a SettingsPatch,
+    recompute: bool,
 }
 
 impl Coordinator {
@@ -57,21 +66,15 @@ impl Coordinator {
                     self.submit(now, history, after, Intent::Submit { scenario, settings, standing });
                 (history.run, accepted.inspect(|_| self.remind_of_submission(history, after)))
             }
-            Command::Resume { run, settings, settings_as_of, recompute, dead, after } => {
+            Command::Resume { run, settings: patch, recompute, dead, after } => {
                 dead.iter().for_each(|machine| self.write_off(machine));
-                let id = after.id_for(&(settings.as_ref().map(SavedSettings::of), recompute));
-                let accepted = self.resume(
-                    now,
-                    run,
-                    (after, id),
-                    settings_as_of,
-                    Intent::Resume { settings, recompute },
-                );
+                let id = after.id_for(&Resumption { patch: &patch, recompute });
+                let accepted = self.resume(now, run, (after, id), Intent::Resume { patch, recompute });
                 (run, accepted.inspect(|_| self.remind(run, id)))
             }
             Command::Cancel { run, reason, after } => (run, self.cancel(run, after, &reason, outbox)),
-            Command::Delete { run } => {
-                (run, self.delete(run).map(|()| Accepted::AwaitsDisks(Kind::Deletion)))
+            Command::Delete { run, after } => {
+                (run, self.delete(run, after).map(|()| Accepted::AwaitsDisks(Kind::Deletion)))
             }
             Command::AdoptDeletion(witness) => (
                 witness.history.run,
@@ -134,10 +137,7 @@ impl Coordinator {
         match (self.record.entry(run), self.jobs.get(&run)) {
             _ if self.record.runs.is_deleted(run) => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
-            (Some(entry), _) => {
-                with_lost_settings(entry, &intent).into_iter().for_each(|entry| self.record.amend(entry));
-                Ok(Accepted::AwaitsDisks(Kind::Submission))
-            }
+            (Some(_), _) => Ok(Accepted::AwaitsDisks(Kind::Submission)),
             (None, Some(job)) if job.history != history => Err(Refusal::OtherScenario(run)),
             (None, _) if self.is_unreadable(run) => Err(Refusal::OtherFormat(run)),
             (None, None) => {
@@ -164,37 +164,35 @@ impl Coordinator {
         now: Duration,
         run: RunId,
         (after, id): (Ticket, CommandId),
-        settings_as_of: Option<Heads>,
         intent: Intent,
     ) -> Result<Accepted, Refusal> {
         // Its client is told that there is no such run, and submits it again.
         self.lift_call_off(run, after);
         let mut entry = self.known(run)?.clone();
         let (heads, is_repeat) = (entry.decisions.heads(), entry.decisions.is_last(id));
-        if settings_as_of.is_some_and(|it| it != entry.decisions.heads_of_settings()) {
-            return Err(Refusal::NotYet("the run's settings may just have changed".into()));
-        }
-        let job = self.jobs.get(&run);
+        let (job, patch) = (self.jobs.get(&run), intent.patch());
         let is_under_way = job.is_some_and(|job| job.is_doing(&intent));
         if after.heads() != heads && is_under_way {
             return Ok(Accepted::AwaitsJob);
         }
         let is_idle = would_change_nothing(&entry, &intent);
-        if entry.decisions.has_done(id) || (after.heads() != heads && is_idle) {
+        let is_carried_out = entry.decisions.has_done(id) || entry.decisions.has_settings_from(id);
+        if is_carried_out || (after.heads() != heads && is_idle) {
             return Ok(Accepted::AwaitsDisks(Kind::Resumption));
         }
         if after.heads() != heads && !is_repeat {
             return Err(Refusal::Overtaken(run));
         }
         // A disk that is yet to be heard may show a stop, which must give way to it.
-        let is_entered = !is_idle || intent.settings().is_some() || self.record.census != Census::Complete;
+        let is_entered = !is_idle || !patch.is_empty() || self.record.census != Census::Complete;
         if is_entered && entry.decisions.count() >= MOST_COMMANDS {
             return Err(Refusal::BadInput(format!(
                 "run {run} has had {MOST_COMMANDS} commands, and takes no more but a cancel; submit it under a new id"
             )));
         }
+        self.check_machines_for(now, &entry, &patch)?;
         let is_done = job.is_some_and(|job| job.has_done(&intent));
-        let settings = intent.settings().cloned();
+        let settings = job.and_then(Job::settings).filter(|_| !patch.is_empty()).cloned();
         let accepted = if is_done {
             Accepted::AwaitsDisks(Kind::Resumption)
         } else {
@@ -206,6 +204,7 @@ impl Coordinator {
         if is_new {
             let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
             entry.decisions.enter_resumption(id, is_stopped, self.record.change().date());
+            patch.held.into_iter().for_each(|held| entry.decisions.enter_wish_to_hold(id, held));
         }
         if is_done {
             entry.decisions.carry_out(id, settings.as_ref());
@@ -216,10 +215,19 @@ impl Coordinator {
         Ok(accepted)
     }
 
+    /// A run that is going would save nothing while it waited for the machines of copies that it has never had.
+    fn check_machines_for(&self, now: Duration, entry: &Entry, patch: &SettingsPatch) -> Result<(), Refusal> {
+        let present = self.roster.alive().iter().filter(|(_, it)| it.can_keep_copies()).count() as u32;
+        let is_too_many =
+            |&it: &u32| entry.outcome == Outcome::Running && it > present.max(entry.demand.copies);
+        let Some(copies) = patch.copies.filter(is_too_many) else { return Ok(()) };
+        let reason = StopReason::TooFewMachines { present, copies, absent: self.roster.absent() };
+        let may_come = !self.knows_all(now) || copies as usize <= self.roster.known().count();
+        Err(if may_come { Refusal::NotYet(reason.to_string()) } else { Refusal::Stopped(reason) })
+    }
+
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
-        if let Some(Err(reason)) = intent.settings().map(Settings::check) {
-            return Err(Refusal::BadInput(reason.into()));
-        }
+        intent.patch().check().map_err(|reason| Refusal::BadInput(reason.into()))?;
         let run = history.run;
         match self.jobs.get(&run) {
             Some(job) if job.is_doing(&intent) => return Ok(Accepted::AwaitsJob),
@@ -228,6 +236,7 @@ impl Coordinator {
             }
             // Any job saves a submission.
             Some(job) if job.is_submission() => {}
+            Some(job) if job.has_carried_out_resumption() => self.confirm(run, Kind::Resumption),
             _ => self.refuse_all(run, &Refusal::Overtaken(run)),
         }
         let mut job = Job::new(now, history, intent);
@@ -287,29 +296,18 @@ impl Coordinator {
     }
 }
 
-/// A run that was entered from its manifests has no settings for the queue to go by, but a repeat of its submission brings them.
-fn with_lost_settings(entry: &Entry, repeat: &Intent) -> Option<Entry> {
-    let is_lost = entry.outcome == Outcome::Running && entry.settings().is_none();
-    let agrees = |it: &&Settings| {
-        it.check().is_ok()
-            && (it.copies, it.most_runs_at_once(), it.held, Some(it.patience))
-                == (entry.demand.copies, entry.demand.runs_at_once, entry.is_held(), entry.patience())
-    };
-    let settings = repeat.settings().filter(|_| is_lost).filter(agrees)?;
-    Some(Entry { detail: Detail::Settings(SavedSettings::of(settings)), ..entry.clone() })
-}
-
 /// Whether the run is already as a resumption wants it, and no other command stands to change that.
 fn would_change_nothing(entry: &Entry, intent: &Intent) -> bool {
-    let has = |new: &Settings| match entry.outcome {
-        Outcome::Finished => (new.copies, new.held) == (entry.demand.copies, entry.is_held()),
-        _ => entry.settings().as_ref() == Some(new),
-    };
+    let patch =
+        if entry.outcome == Outcome::Finished { intent.patch().without_tuning() } else { intent.patch() };
+    // An entry always has the copies and the hold, but may leave the tuning to the run's manifests.
+    let own = entry.settings().or_else(|| (patch == patch.without_tuning()).then(Settings::default));
+    let own = own.map(|it| Settings { copies: entry.demand.copies, held: entry.is_held(), ..it });
     matches!(intent, Intent::Resume { recompute: false, .. })
         && !matches!(entry.outcome, Outcome::Stopped { .. })
         && entry.decisions.cancel().is_none()
         && entry.decisions.pending().is_none()
-        && intent.settings().is_none_or(has)
+        && own.is_some_and(|own| patch.laid_over(&own) == own)
 }
 
 #[cfg(test)]
