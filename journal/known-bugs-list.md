@@ -51,8 +51,8 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | Means over five minutes show a gap at a closure's edge that no driver could claim | Listed, with the studies that do not settle |
 | A study's time left is far out | Listed, as measured |
 | A study that has not settled exits with 0 | A limit, since it was so designed, and `--require-settled` changes it |
-| An hour's count beside its halves, and a draft that ignores repeated headings | Each has a reproducer, or a file in `bugs/` once it is mended |
-| Sums, classes and columns with unknown names are misread. It was argued that this cannot be detected | The same. The import could refuse them with a draft |
+| An hour's count beside its halves, and a draft that ignores repeated headings | The first is [mended](bugs/hours-count-beside-its-halves-is-counted-twice.md), and the second has a new reproducer |
+| Sums, classes and columns with unknown names are misread. It was argued that this cannot be detected | Each has a reproducer, or a file in `bugs/` once it is mended. The import can refuse them with a draft |
 | A toll in a currency that no file names is weighed at 20 an hour | Open, with a new reproducer |
 | A table of over 50 million trips is judged for missing routes by its sample. ActivitySim's micro-zones are not looked up | The first is listed, and the second goes with the reproducer of `otaz` and `dtaz` |
 | The whole city's day with informed drivers was never set against a sequential run | No bug is known. Cities of up to 250,000 intersections agree |
@@ -116,7 +116,7 @@ These have no reproducer unless the row says so. The review's other findings hav
 | The remaking of lost tables takes any error that names an input for that input's loss, and holds the chain's lock meanwhile | Listed |
 | `finish_adoption` takes a failed read for the absence of its note. `SavedFolder::progress` takes an unreadable catalog for an empty one. A failed deletion is reported as done | Listed |
 | A study guesses an earlier build's method from which runs are on record, and the rules for combining options lie in four files | No bug was seen to come of either, so neither is listed |
-| A project earns benefits after its life has ended, and TAG's rules take a residual value in silence | Seen. Each has a new reproducer, or a file in `bugs/` once it is mended |
+| A project earns benefits after its life has ended, and TAG's rules take a residual value in silence | [Mended](sound-ratios.md). A reproducer of each showed it before, and passed afterwards |
 | ActivitySim's half-hours are taken for hours, and a period with no trips gets skims of empty roads | Seen. Each has a new reproducer |
 | TAG should take only the public budget's revenue off the costs, and US DOT discounts carbon at a lower rate | Listed. Both are from the reviewer's memory, since the full texts were not at hand |
 | S3 refuses a single copy of over 5 GB, which `adopt` uses. A killed agent leaves unfinished uploads | Listed |
@@ -128,8 +128,7 @@ Seven of 20,000 fresh seeds failed at `5bfc0b4b`.
 
 | seed | complaint | now |
 |---|---|---|
-| 8420002784, 8420003070 | A part has too few copies | Listed |
-| 8420002585 | Two manifests have one id | It passes at `a25800d9`, which has [a mend for that complaint](bugs/five-seeds-of-thirty-thousand.md#one-id-stood-for-two-manifests) |
+| 8420002784, 8420003070, 8420002585 | A part has too few copies, or two manifests have one id | [Mended](bugs/five-seeds-of-thirty-thousand.md#one-id-stood-for-two-manifests) |
 | 8420003834, 8420004127 | A machine has a change that no record has held | They still fail at `a25800d9`, with the complaint of a case that is already a known issue |
 | 8420004043 | A run stops for a reason that is not so | Its case is a reproducer. CI does not run it, since any change to the protocols may move its path |
 | 8420005978 | The latest command is refused as overtaken | It passes at `a25800d9`, whose [checker was corrected](bugs/five-seeds-of-thirty-thousand.md#the-checker-was-wrong-about-a-cancel) for that complaint. That was not shown to be why, so it is listed |
