@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use tidewarp_catalog::Decisions;
-use tidewarp_checkpoint::{CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_checkpoint::{
+    CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, SettingsPatch, StopReason,
+};
 use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
-use tidewarp_model::Scenario;
+use tidewarp_model::{Scenario, Time};
 
 use super::attempts;
 use super::confirmation::Kind;
@@ -45,7 +47,7 @@ pub enum Intent {
         standing: Standing,
     },
     Resume {
-        settings: Option<Settings>,
+        patch: SettingsPatch,
         recompute: bool,
     },
     /// Nothing but to go on.
@@ -53,11 +55,12 @@ pub enum Intent {
 }
 
 impl Intent {
-    pub fn settings(&self) -> Option<&Settings> {
+    /// The settings that its command has named.
+    pub fn patch(&self) -> SettingsPatch {
         match self {
-            Self::Submit { settings, .. } => Some(settings),
-            Self::Resume { settings, .. } => settings.as_ref(),
-            Self::Continue => None,
+            Self::Submit { settings, .. } => SettingsPatch::of(settings),
+            Self::Resume { patch, .. } => patch.clone(),
+            Self::Continue => SettingsPatch::default(),
         }
     }
 
@@ -74,6 +77,10 @@ pub struct Job {
     pub last_epoch: Option<EpochId>,
     pub outlook: Outlook,
     intent: Intent,
+    /// Whether the run's entry shows that as done, which is a moment before its epoch has opened.
+    is_carried_out: bool,
+    /// The furthest checkpoint that an epoch has known of.
+    furthest_found: Time,
     /// From when it was due to go on, if it is held back for a last try.
     held_since: Option<Duration>,
     /// Known once a manifest has been read, if not before.
@@ -151,7 +158,11 @@ impl Job {
             may_be_saved: !matches!(intent, Intent::Submit { standing: Standing::Current, .. }),
             last_epoch: None,
             outlook: Outlook::default(),
-            settings: intent.settings().cloned(),
+            settings: if let Intent::Submit { settings, .. } = &intent {
+                Some(settings.clone())
+            } else {
+                None
+            },
             model: match &intent {
                 Intent::Submit { scenario, .. } => Model::new(Some(scenario.clone())),
                 _ => Model::new(None),
@@ -162,6 +173,8 @@ impl Job {
             suspects: Suspects::default(),
             follows_failure: false,
             intent,
+            is_carried_out: false,
+            furthest_found: 0,
             machines_tried: 0,
             machines_too_few: 0,
             had_idle_machines: false,
@@ -214,24 +227,39 @@ impl Job {
     }
 
     /// For a manifest that it has saved with these settings. Says whether that was at a user's command.
-    pub fn carry_out_command(&self, decisions: &mut Decisions, saved: &Settings) -> bool {
+    pub fn carry_out_command(&mut self, decisions: &mut Decisions, saved: &Settings) -> bool {
         match &self.intent {
             Intent::Submit { .. } => decisions.enter_submission(saved),
             // Any other command that is entered ends this job, unless it asks for the same.
-            Intent::Resume { settings, .. } => decisions
+            Intent::Resume { patch, .. } => decisions
                 .pending()
                 .into_iter()
-                .for_each(|id| decisions.carry_out(id, settings.as_ref().map(|_| saved))),
+                .for_each(|id| decisions.carry_out(id, (!patch.is_empty()).then_some(saved))),
             Intent::Continue => return false,
         }
+        self.is_carried_out = true;
         true
+    }
+
+    pub fn has_carried_out_resumption(&self) -> bool {
+        self.is_carried_out && matches!(self.intent, Intent::Resume { .. })
     }
 
     /// Whether the run is going, and the command would change nothing.
     pub fn has_done(&self, intent: &Intent) -> bool {
-        let Intent::Resume { settings, recompute: false, .. } = intent else { return false };
+        let Intent::Resume { patch, recompute: false } = intent else { return false };
         let is_going = matches!(&self.stage, Stage::Active(epoch) if epoch.has_opened());
-        is_going && (settings.is_none() || *settings == self.settings)
+        is_going && self.settings.as_ref().is_some_and(|own| patch.laid_over(own) == *own)
+    }
+
+    /// The run's own with those of its command, once an epoch has found the former.
+    pub fn settings(&self) -> Option<&Settings> {
+        self.settings.as_ref()
+    }
+
+    /// As many of those as it knows by now.
+    fn known_settings(&self) -> SettingsPatch {
+        self.settings.as_ref().map_or_else(|| self.intent.patch(), SettingsPatch::of)
     }
 
     /// What it holds of a submission, unless that has been saved.
@@ -245,7 +273,7 @@ impl Job {
     }
 
     pub fn shunned(&self, now: Duration, roster: &Roster) -> Shunned {
-        let copies = self.settings.as_ref().map_or(Settings::default().copies, |settings| settings.copies);
+        let copies = self.known_settings().copies.unwrap_or_else(|| Settings::default().copies);
         self.suspects.shunned(now, copies as usize, || roster.alive().len())
     }
 
@@ -416,7 +444,11 @@ impl Job {
             Stage::Recovering(recovery) => {
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
                 let entry = context.record.entry(self.history.run);
-                self.settings = self.settings.take().or_else(|| findings.settings(entry));
+                // No other place lays a command's settings over the run's.
+                let merged = || Some(self.intent.patch().laid_over(&findings.settings(entry)?));
+                self.settings = self.settings.take().or_else(merged);
+                self.furthest_found =
+                    findings.manifests.iter().map(|it| it.gvt).fold(self.furthest_found, Time::max);
                 let goal = match self.intent {
                     Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
                     Intent::Resume { recompute: true, .. } => Goal::Recompute,
@@ -442,13 +474,15 @@ impl Job {
                     let settings = self.settings.clone().expect("work comes from a command or a manifest");
                     let demand = Demand::of(&info.spec, &settings);
                     let (run, pool) = (self.history.run, Pool::of(context.roster));
-                    if matches!(self.intent, Intent::Resume { .. })
-                        && context.queue.loses_turn(run, demand, settings.priority)
+                    let planned = findings.machines_planned();
+                    if let Intent::Resume { patch, .. } = &self.intent
+                        && (context.queue.loses_turn(run, demand, settings.priority)
+                            || !patch.is_empty()
+                                && context.queue.has_outgrown(run, demand, &settings, planned, &pool))
                     {
                         context.events.push(JobEvent::LostTurn);
                         return Ok(());
                     }
-                    let planned = findings.machines_planned();
                     let is_to_wait = findings.invitation.as_ref().is_some_and(|it| it.working.is_empty());
                     let allotment =
                         turn(run, demand, &settings, planned, &pool, context).filter(|_| !is_to_wait);
@@ -472,7 +506,7 @@ impl Job {
 
                 (self.machines_tried, self.had_idle_machines) = (findings.able_to_work(), false);
                 self.planned_at = context.now;
-                let resumed_with = self.intent.settings().filter(|_| is_resumed);
+                let resumed_with = self.settings.as_ref().filter(|_| is_resumed);
                 let is_proof = self.intent == Intent::Continue && base.proves_end_of(entry);
                 let plan = match plan_epoch(findings, base, launch, resumed_with, context) {
                     Ok(plan) => plan,
@@ -496,6 +530,12 @@ impl Job {
                 self.stage = Stage::Active(Epoch::begin(plan, context));
             }
             Stage::Active(epoch) => {
+                if let Some(gvt) =
+                    brought_checkpoint(self.history, epoch, context).filter(|&it| it > self.furthest_found)
+                {
+                    self.furthest_found = gvt;
+                    return Err(EpochEnd::Leave("a further checkpoint has been brought in".into()));
+                }
                 let is_loading = |it| context.roster.is_loading(it, self.history.run);
                 if context.is_review_due
                     && epoch.has_opened()
@@ -536,18 +576,17 @@ impl Job {
 
     fn needs(&self, context: &JobContext) -> Needs {
         let recorded = || context.record.entry(self.run()).map(|entry| entry.demand.copies);
-        let copies = self.settings.as_ref().map(|settings| settings.copies).or_else(recorded);
-        let copies = copies.unwrap_or_else(|| Settings::default().copies) as usize;
+        let known = self.known_settings();
+        let copies = known.copies.or_else(recorded).unwrap_or_else(|| Settings::default().copies) as usize;
         let least_members = copies.max(self.machines_too_few + 1);
-        let most_working =
-            self.settings.as_ref().and_then(|it| it.machines).unwrap_or(self.allotment_tried) as usize;
+        let most_working = known.machines.flatten().unwrap_or(self.allotment_tried) as usize;
         Needs { least_members, most_working, copies, their_pieces: self.setbacks.short_since.is_some() }
     }
 
     fn patience(&self, context: &JobContext) -> Duration {
-        self.settings
-            .as_ref()
-            .map_or_else(|| patience_of(self.run(), context.record, context.roster), |it| it.patience)
+        self.known_settings()
+            .patience
+            .unwrap_or_else(|| patience_of(self.run(), context.record, context.roster))
     }
 
     /// Whether it keeps failing for want of memory that other runs share. Something else may have taken what was reserved.
@@ -689,11 +728,28 @@ impl Job {
         }
     }
 
+    /// Whether the run is going, and may lack nothing but what settings need that it has never had. It then goes on with its own.
+    fn fails_only_its_command(&self, reason: &StopReason, entry: &Entry) -> bool {
+        let is_for_new_settings = match *reason {
+            StopReason::TooFewMachines { present, .. } | StopReason::DisksFull { present, .. } => {
+                present >= entry.demand.copies
+            }
+            StopReason::NoRoom(_) => self.settings != entry.settings(),
+            _ => false,
+        };
+        let is_pending = matches!(self.intent, Intent::Resume { .. }) && !self.is_carried_out;
+        is_pending && is_for_new_settings && entry.outcome == Outcome::Running
+    }
+
     fn give_up(&self, reason: StopReason, context: &mut JobContext) {
         context.events.extend(self.last_epoch.filter(|_| !self.may_be_saved).map(JobEvent::Discard));
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
         let epoch = context.record.epoch;
-        let stopped = context.record.entry(self.run()).map(|entry| entry.after_stopping(reason.clone()));
+        let entry = context.record.entry(self.run());
+        if entry.is_some_and(|entry| self.fails_only_its_command(&reason, entry)) {
+            return context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
+        }
+        let stopped = entry.map(|entry| entry.after_stopping(reason.clone()));
         if stopped.as_ref().is_none_or(|entry| entry.outcome != Outcome::Finished) {
             context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
         }
@@ -722,6 +778,19 @@ fn turn(
         let offer = context.queue.offer(run, demand, settings, context.record, pool);
         if let Offer::Allotment(allotment) = offer { Some(allotment) } else { None }
     })
+}
+
+/// The time of a checkpoint that a member has from another record, as by adoption, and that the run has yet to reach.
+fn brought_checkpoint(history: HistoryId, epoch: &Epoch, context: &JobContext) -> Option<Time> {
+    let entry = context.record.entry(history.run);
+    let entry = entry
+        .filter(|it| context.is_review_due && it.standing == Standing::CatchingUp && epoch.has_opened())?;
+    let members =
+        context.roster.holdings(history.run).filter(|(it, ..)| epoch.members.tree.rank(it).is_some());
+    let manifests = members.filter_map(|(.., held)| held).flat_map(|it| &it.manifests).map(|it| &it.summary);
+    let brought =
+        manifests.filter(|it| it.history == history && it.id.epoch.lineage != context.record.lineage());
+    brought.map(|it| it.gvt).max().filter(|&gvt| gvt > entry.gvt)
 }
 
 /// For when no manifest is at hand. The roster remembers those of the machines that have gone.
