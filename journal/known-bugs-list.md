@@ -39,7 +39,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 |---|---|
 | A project's table at another scale, with fractions, or on a calibrated study | [Mended](bugs/projects-table-is-read-at-another-scale.md) |
 | Two small verdicts at full size disagree with a check | Listed. An independent routing supports the verdicts, and finds the check's margin too narrow |
-| A region leaves far queues as they were, and may count a far signal's red twice | Listed |
+| A region leaves far queues as they were, and may count a far signal's red twice | [An audit](region-audit.md) now drives the region's routes among all the trips, which would show either. What it cannot see is listed |
 | An effect can drift out of its interval | Listed. After ten iterations a closure in Chicago Sketch cost 810 hours for a true 1,680 |
 | A study's margin misses in one of nine grids. Its level hours can be wrong by about its gap | Listed, as measured |
 | A verdict on clones can miss a short rush, and the range of an expanded list missed once in 64 trials | Listed, as measured |
@@ -78,7 +78,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | A slow boot stops runs | It has reproducers |
 | An upload at under 10 kB/s fails | Listed |
 | Skims that take longer than the deadline never finish | Open, with a new reproducer |
-| Some studies never settle. A comparison on a study that was cut short, or with elastic demand, can get no verdict. False alarms of the guard for far queues withheld a quarter of the verdicts on small regions | Listed, as [measured](../docs/evidence/verdicts.md#regions). See also [responding demand](responding-demand.md) |
+| Some studies never settle. A comparison on a study that was cut short, or with elastic demand, can get no verdict. The guard for far queues raised false alarms | Listed: see [settling](../docs/evidence/settling.md) and [responding demand](responding-demand.md). The guard has been [replaced](region-audit.md) |
 | A large study of another shape may end in gridlock | Listed |
 | A damaged `base/run.json` defeats `--recompute` | Open, with a reproducer |
 | A declaration of dead hosts can be forgotten in a restart | Probably mended, since the catalog records declarations. No test restarts with dead listed hosts |
@@ -131,7 +131,20 @@ Seven of 20,000 fresh seeds failed at `5bfc0b4b`.
 | 8420002784, 8420003070, 8420002585 | A part has too few copies, or two manifests have one id | [Mended](bugs/five-seeds-of-thirty-thousand.md#one-id-stood-for-two-manifests) |
 | 8420003834, 8420004127 | A machine has a change that no record has held | They still fail at `a25800d9`, with the complaint of a case that is already a known issue |
 | 8420004043 | A run stops for a reason that is not so | Its case is a reproducer. CI does not run it, since any change to the protocols may move its path |
-| 8420005978 | The latest command is refused as overtaken | It passes at `a25800d9`, whose [checker was corrected](bugs/five-seeds-of-thirty-thousand.md#the-checker-was-wrong-about-a-cancel) for that complaint. That was not shown to be why, so it is listed |
+| 8420005978 | The latest command is refused as overtaken | Listed. Its ticket was read while the list of runs was incomplete. The seed now passes, but its captured case failed 1 attempt of 12 |
+
+## Left by the fixes
+
+The authors of this round's fixes named these, from reading. None has a reproducer.
+
+| what is left | now |
+|---|---|
+| A zero for one class in an hour makes that hour count for all classes of a project's table. Zeros in a period that is given only as a number make the table cover all times | Listed |
+| With elastic demand, trips that a project connects are counted among the induced trips, under a warning | Listed |
+| With `--project-demand`, `measure` leaves a zone empty if trips are added at a node that it shares | A limit, since an empty figure says that it is not known |
+| The calibration's solver [still fits each row](tallying-counts.md#what-stays-by-rows) | Listed |
+| A freed piece cannot be put back if its agent dies just after the removal | Listed |
+| Two manifests that release 0.7 left under one id are not detected | Listed |
 
 ## Documents that contradicted each other
 
