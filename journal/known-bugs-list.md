@@ -24,7 +24,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 
 | fault | now |
 |---|---|
-| `adopt` deletes a run whose finished folder was resumed | [Mended](bugs/resume-of-a-finished-folder-does-not-keep-its-run.md) |
+| `adopt` deletes a run whose finished folder was resumed | [Mended](bugs/known-k1-adopt-deletes-a-run-that-was-resumed.md) |
 | A surplus copy is freed on a proof of one second, whose clock does not count suspension, and whose renewal does not read the file. It was argued that no freeing can be safe | [Mended](bugs/old-proof-frees-the-last-copy.md), so the argument was wrong |
 | Above 300 machines a loss goes unseen for 4 s | Open, with a test |
 | A disk that turns slow after a repair has chosen it sets that repair's pace | Listed |
@@ -135,11 +135,11 @@ Seven of 20,000 fresh seeds failed at `5bfc0b4b`.
 
 ## Left by the fixes
 
-The authors of this round's fixes named these, from reading. None has a reproducer.
+The authors of this round's fixes named these, from reading.
 
 | what is left | now |
 |---|---|
-| A zero for one class in an hour makes that hour count for all classes of a project's table. Zeros in a period that is given only as a number make the table cover all times | Listed |
+| A zero for one class in an hour makes that hour count for all classes of a project's table. Zeros in a period that is given only as a number make the table cover all times | The first has since got a reproducer, whose line covers both |
 | With elastic demand, trips that a project connects are counted among the induced trips, under a warning | Listed |
 | With `--project-demand`, `measure` leaves a zone empty if trips are added at a node that it shares | A limit, since an empty figure says that it is not known |
 | The calibration's solver [still fits each row](tallying-counts.md#what-stays-by-rows) | Listed |
