@@ -24,7 +24,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 
 | fault | now |
 |---|---|
-| `adopt` deletes a run whose finished folder was resumed | [Mended](bugs/resume-of-a-finished-folder-does-not-keep-its-run.md) |
+| `adopt` deletes a run whose finished folder was resumed | [Mended](bugs/known-k1-adopt-deletes-a-run-that-was-resumed.md) |
 | A surplus copy is freed on a proof of one second, whose clock does not count suspension, and whose renewal does not read the file. It was argued that no freeing can be safe | [Mended](bugs/old-proof-frees-the-last-copy.md), so the argument was wrong |
 | Above 300 machines a loss goes unseen for 4 s | Open, with a test |
 | A disk that turns slow after a repair has chosen it sets that repair's pace | Listed |
@@ -39,7 +39,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 |---|---|
 | A project's table at another scale, with fractions, or on a calibrated study | [Mended](bugs/projects-table-is-read-at-another-scale.md) |
 | Two small verdicts at full size disagree with a check | Listed. An independent routing supports the verdicts, and finds the check's margin too narrow |
-| A region leaves far queues as they were, and may count a far signal's red twice | Listed |
+| A region leaves far queues as they were, and may count a far signal's red twice | [An audit](region-audit.md) now drives the region's routes among all the trips, which would show either. What it cannot see is listed |
 | An effect can drift out of its interval | Listed. After ten iterations a closure in Chicago Sketch cost 810 hours for a true 1,680 |
 | A study's margin misses in one of nine grids. Its level hours can be wrong by about its gap | Listed, as measured |
 | A verdict on clones can miss a short rush, and the range of an expanded list missed once in 64 trials | Listed, as measured |
@@ -51,8 +51,8 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | Means over five minutes show a gap at a closure's edge that no driver could claim | Listed, with the studies that do not settle |
 | A study's time left is far out | Listed, as measured |
 | A study that has not settled exits with 0 | A limit, since it was so designed, and `--require-settled` changes it |
-| An hour's count beside its halves, and a draft that ignores repeated headings | Each has a reproducer, or a file in `bugs/` once it is mended |
-| Sums, classes and columns with unknown names are misread. It was argued that this cannot be detected | The same. The import could refuse them with a draft |
+| An hour's count beside its halves, and a draft that ignores repeated headings | The first is [mended](bugs/hours-count-beside-its-halves-is-counted-twice.md), and the second has a new reproducer |
+| Sums, classes and columns with unknown names are misread. It was argued that this cannot be detected | Each has a reproducer, or a file in `bugs/` once it is mended. The import can refuse them with a draft |
 | A toll in a currency that no file names is weighed at 20 an hour | Open, with a new reproducer |
 | A table of over 50 million trips is judged for missing routes by its sample. ActivitySim's micro-zones are not looked up | The first is listed, and the second goes with the reproducer of `otaz` and `dtaz` |
 | The whole city's day with informed drivers was never set against a sequential run | No bug is known. Cities of up to 250,000 intersections agree |
@@ -78,7 +78,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | A slow boot stops runs | It has reproducers |
 | An upload at under 10 kB/s fails | Listed |
 | Skims that take longer than the deadline never finish | Open, with a new reproducer |
-| Some studies never settle. A comparison on a study that was cut short, or with elastic demand, can get no verdict. False alarms of the guard for far queues withheld a quarter of the verdicts on small regions | Listed, as [measured](../docs/evidence/verdicts.md#regions). See also [responding demand](responding-demand.md) |
+| Some studies never settle. A comparison on a study that was cut short, or with elastic demand, can get no verdict. The guard for far queues raised false alarms | Listed: see [settling](../docs/evidence/settling.md) and [responding demand](responding-demand.md). The guard has been [replaced](region-audit.md) |
 | A large study of another shape may end in gridlock | Listed |
 | A damaged `base/run.json` defeats `--recompute` | Open, with a reproducer |
 | A declaration of dead hosts can be forgotten in a restart | Probably mended, since the catalog records declarations. No test restarts with dead listed hosts |
@@ -116,7 +116,7 @@ These have no reproducer unless the row says so. The review's other findings hav
 | The remaking of lost tables takes any error that names an input for that input's loss, and holds the chain's lock meanwhile | Listed |
 | `finish_adoption` takes a failed read for the absence of its note. `SavedFolder::progress` takes an unreadable catalog for an empty one. A failed deletion is reported as done | Listed |
 | A study guesses an earlier build's method from which runs are on record, and the rules for combining options lie in four files | No bug was seen to come of either, so neither is listed |
-| A project earns benefits after its life has ended, and TAG's rules take a residual value in silence | Seen. Each has a new reproducer, or a file in `bugs/` once it is mended |
+| A project earns benefits after its life has ended, and TAG's rules take a residual value in silence | [Mended](sound-ratios.md). A reproducer of each showed it before, and passed afterwards |
 | ActivitySim's half-hours are taken for hours, and a period with no trips gets skims of empty roads | Seen. Each has a new reproducer |
 | TAG should take only the public budget's revenue off the costs, and US DOT discounts carbon at a lower rate | Listed. Both are from the reviewer's memory, since the full texts were not at hand |
 | S3 refuses a single copy of over 5 GB, which `adopt` uses. A killed agent leaves unfinished uploads | Listed |
@@ -128,11 +128,23 @@ Seven of 20,000 fresh seeds failed at `5bfc0b4b`.
 
 | seed | complaint | now |
 |---|---|---|
-| 8420002784, 8420003070 | A part has too few copies | Listed |
-| 8420002585 | Two manifests have one id | It passes at `a25800d9`, which has [a mend for that complaint](bugs/five-seeds-of-thirty-thousand.md#one-id-stood-for-two-manifests) |
+| 8420002784, 8420003070, 8420002585 | A part has too few copies, or two manifests have one id | [Mended](bugs/five-seeds-of-thirty-thousand.md#one-id-stood-for-two-manifests) |
 | 8420003834, 8420004127 | A machine has a change that no record has held | They still fail at `a25800d9`, with the complaint of a case that is already a known issue |
 | 8420004043 | A run stops for a reason that is not so | Its case is a reproducer. CI does not run it, since any change to the protocols may move its path |
-| 8420005978 | The latest command is refused as overtaken | It passes at `a25800d9`, whose [checker was corrected](bugs/five-seeds-of-thirty-thousand.md#the-checker-was-wrong-about-a-cancel) for that complaint. That was not shown to be why, so it is listed |
+| 8420005978 | The latest command is refused as overtaken | Listed. Its ticket was read while the list of runs was incomplete. The seed now passes, but its captured case failed 1 attempt of 12 |
+
+## Left by the fixes
+
+The authors of this round's fixes named these, from reading.
+
+| what is left | now |
+|---|---|
+| A zero for one class in an hour makes that hour count for all classes of a project's table. Zeros in a period that is given only as a number make the table cover all times | The first has since got a reproducer, whose line covers both |
+| With elastic demand, trips that a project connects are counted among the induced trips, under a warning | Listed |
+| With `--project-demand`, `measure` leaves a zone empty if trips are added at a node that it shares | A limit, since an empty figure says that it is not known |
+| The calibration's solver [still fits each row](tallying-counts.md#what-stays-by-rows) | Listed |
+| A freed piece cannot be put back if its agent dies just after the removal | Listed |
+| Two manifests that release 0.7 left under one id are not detected | Listed |
 
 ## Documents that contradicted each other
 
