@@ -165,6 +165,27 @@ fn a_count_that_overlaps_another_is_in_no_sum_twice() {
 }
 
 #[test]
+fn each_day_weighs_the_same_however_finely_it_was_counted() {
+    let rig = fan("07:00-09:00");
+    let halves = |day: u32, each: u32| format!("{day},07:00-07:30,{each} {day},07:30-08:00,{each}");
+    for (rows, mean) in [
+        (format!("{} 2,7-8,900", halves(1, 300)), 750.0),
+        (format!("{} {} 3,7-8,900", halves(1, 250), halves(2, 350)), 700.0),
+        (format!("{} 1,7-8,600 2,7-8,900", halves(1, 300)), 750.0),
+        (format!("{} 2,7-8,900", halves(1, 0)), 450.0),
+        ("1,7-8,600 1,8-9,400 2,7-9,1500".into(), 750.0 + 500.0),
+    ] {
+        let lines = String::from_iter(rows.split(' ').map(|row| format!("a,river,{row}\n")));
+        let record = validated(&rig, &format!("link_id,screenline,day,period,count\n{lines}"));
+        for by in ["all", "screenline"] {
+            let sums = record["summary"].as_array().unwrap().iter().filter(|it| it["by"] == by);
+            assert_eq!(sums.map(|it| it["counted"].as_f64().unwrap()).sum::<f64>(), mean, "{by} of {rows}");
+        }
+        assert!(!record["warnings"].to_string().contains("not judged"), "{rows}");
+    }
+}
+
+#[test]
 fn a_days_counts_are_judged_by_their_hours_or_not_by_hourly_standards() {
     let rig = fan("00:00-24:00");
     let record = validated(&rig, "link_id,period,count\na,00:00-24:00,3900\nb,00:00-24:00,3000\n");

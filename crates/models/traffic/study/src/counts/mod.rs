@@ -82,10 +82,17 @@ pub struct Count {
     pub class: Option<String>,
     pub classes: Classes,
     pub vehicles: f64,
+    /// How many days' counts it is the mean of.
+    #[serde(skip, default = "one_day")]
+    days: f64,
     pub weight: f64,
     pub is_held_out: bool,
     /// Whether it only adds up others, and is kept for its screenline's sake.
     pub is_a_sum: bool,
+}
+
+fn one_day() -> f64 {
+    1.0
 }
 
 impl Count {
@@ -236,6 +243,7 @@ impl Counts {
                 class,
                 classes,
                 vehicles,
+                days: one_day(),
                 weight,
                 is_held_out,
                 is_a_sum: false,

@@ -23,25 +23,27 @@ pub fn leave_out(counts: &mut Vec<Count>, place: &Place) -> Vec<String> {
     let mut kept = HashMap::<_, Vec<Count>>::new();
     let (mut is_spare, mut sums, mut others) = (vec![false; counts.len()], 0, 0);
     for ((_, (links, class), line, _), days) in alike {
-        let vehicles = days.iter().map(|&at| counts[at].vehicles).sum::<f64>() / days.len() as f64;
-        let whole = Count { vehicles, ..counts[days[0]].clone() };
+        let mean =
+            |days: &[usize]| days.iter().map(|&at| counts[at].vehicles).sum::<f64>() / days.len() as f64;
         let near = links.iter().filter_map(|&link| kept.get(&(link, class.clone(), line.clone()))).flatten();
         let within = near.filter(|part| part.links.iter().all(|link| links.contains(link)));
-        let parts = cover(within, links.len(), &whole.times());
-        match parts {
-            Some(parts) if is_their_sum(vehicles, parts.iter().map(|part| part.vehicles), place) => {
-                for &at in &days {
-                    let (screenline, is_a_sum) = (counts[at].screenline.clone(), &mut counts[at].is_a_sum);
-                    *is_a_sum = true;
-                    // A screenline that lacks its parts still needs it.
-                    is_spare[at] = screenline.is_none() || parts.iter().all(|it| it.screenline == screenline);
-                }
-                sums += days.len();
-            }
-            parts => {
-                others += parts.map_or(0, |_| days.len());
-                kept.entry((whole.links[0], class, line)).or_default().push(whole);
-            }
+        let parts = cover(within, links.len(), &counts[days[0]].times()).unwrap_or_default();
+        let add_up = |days: &[usize]| {
+            !parts.is_empty() && is_their_sum(mean(days), parts.iter().map(|part| part.vehicles), place)
+        };
+        // Some days may have been counted only as a whole.
+        let all_add_up = add_up(&days);
+        let (totals, own): (Vec<_>, Vec<_>) = days.iter().partition(|&&at| all_add_up || add_up(&[at]));
+        let whole = own.first().map(|&at| Count { vehicles: mean(&own), ..counts[at].clone() });
+        (sums, others) = (sums + totals.len(), others + if parts.is_empty() { 0 } else { own.len() });
+        for at in totals {
+            let Count { screenline, is_a_sum, .. } = &mut counts[at];
+            *is_a_sum = true;
+            // A screenline that lacks its parts still needs it.
+            is_spare[at] = screenline.is_none() || parts.iter().all(|part| part.screenline == *screenline);
+        }
+        if let Some(whole) = whole {
+            kept.entry((whole.links[0], class, line)).or_default().push(whole);
         }
     }
     let mut is_spare = is_spare.into_iter();
@@ -49,7 +51,7 @@ pub fn leave_out(counts: &mut Vec<Count>, place: &Place) -> Vec<String> {
     let warnings = [
         ("not used: counts that only add up shorter periods, or their road's directions", sums),
         (
-            "counts that are not the sum of their shorter periods or directions, and are kept beside them",
+            "counts that are not the sum of their shorter periods or directions, and are taken for other days or stations",
             others,
         ),
     ];

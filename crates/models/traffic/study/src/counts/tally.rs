@@ -55,6 +55,7 @@ impl Flow {
             period: periods.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end)),
             vehicles: counts().map(|count| count.vehicles).sum(),
             weight: counts().map(|count| count.weight).sum::<f64>() / parts.len() as f64,
+            days: counts().map(|count| count.days).sum::<f64>() / parts.len() as f64,
             is_held_out: counts().all(|count| count.is_held_out),
             ..parts[0].count.clone()
         };
@@ -82,16 +83,34 @@ pub fn by_road_and_hour<'a>(flows: impl IntoIterator<Item = &'a Flow>) -> Vec<Fl
     grouped(flows, road).flat_map(of_road).collect()
 }
 
-/// One flow for each road and period.
+/// One flow for each road and period. One that finer counts fill is another day's, and is shared out among those.
 pub(super) fn means_over_days<'a>(flows: impl IntoIterator<Item = &'a Flow>) -> Vec<Flow> {
-    let subject = |Flow { count, .. }: &Flow| (count.subject(), count.times().start, count.times().end);
-    let of_days = |days: Vec<&Flow>| {
-        let mean =
-            |figure: fn(&Flow) -> f64| days.iter().copied().map(figure).sum::<f64>() / days.len() as f64;
-        let (vehicles, weight) = (mean(|day| day.count.vehicles), mean(|day| day.count.weight));
-        Flow { count: Count { vehicles, weight, ..days[0].count.clone() }, modelled: days[0].modelled }
-    };
-    grouped(flows, subject).map(of_days).collect()
+    let subject = |Flow { count, .. }: &Flow| (count.extent(), count.subject(), count.times().start);
+    let mut means = Vec::<Flow>::new();
+    for alike in grouped(flows, subject) {
+        let days: f64 = alike.iter().map(|flow| flow.count.days).sum();
+        let mean = |figure: fn(&Count) -> f64| {
+            alike.iter().map(|flow| flow.count.days * figure(&flow.count)).sum::<f64>() / days
+        };
+        let (vehicles, weight) = (mean(|count| count.vehicles), mean(|count| count.weight));
+        let whole = Count { vehicles, weight, days, ..alike[0].count.clone() };
+        let within =
+            means.iter().filter(|part| part.count.links.iter().all(|link| whole.links.contains(link)));
+        let Some(parts) = cover(within, whole.links.len(), &whole.times()) else {
+            means.push(Flow { count: whole, modelled: alike[0].modelled });
+            continue;
+        };
+        let sum: f64 = parts.iter().map(|part| part.count.vehicles).sum();
+        let places = Vec::from_iter(parts.into_iter().filter_map(|part| means.element_offset(part)));
+        for place in places {
+            let part = &mut means[place].count;
+            let share =
+                if sum > 0.0 { part.vehicles / sum } else { part.extent() as f64 / whole.extent() as f64 };
+            part.vehicles = (part.days * part.vehicles + days * share * vehicles) / (part.days + days);
+            part.days += days;
+        }
+    }
+    means
 }
 
 /// Gathers short periods that follow each other into the clock's hours. If they last an hour or less, or a whole number of
