@@ -25,7 +25,7 @@ On the 50 noisiest links, 20 hours were found twice in 20, and 100 hours 19 time
   One sampled trip could then stand for thousands under every seed alike. So each seed draws its own sample, and the two kinds of trips are tested apart.
 - **We took a far queue that the region foresaw rightly for harmless.** An older test showed otherwise. A bypass emptied a queue just beyond a region, whose 215 hours the audit confirmed to within 2. The whole network gave 253, since trips that the region had left out were slowly moving into that queue.
   Each stood to gain only seconds, so the test of gains passed too. A changed queue beyond the region now counts by itself, as it did in the formula, but by the simulator's own times.
-- **The tests of chance were too eager.** Swapping the base and the project under some seeds makes placebos at no cost, and 16 of 144 raised an alarm. Asking for twice the largest of the other placebos left 3. With over five seeds, half are swapped, since a real effect outlasts the swap of one in ten.
+- **The tests of chance were too eager.** Swapping the base and the project under some seeds makes placebos at no cost, and 16 of 144 raised an alarm. Asking for twice the largest of the other placebos left 3. We first let a placebo silence all the places, and so the chaos of one jam hid a small, sure change elsewhere. Stricter choices of places are now tried in turn, and those that are sure always count. With over five seeds, half are swapped, since a real effect outlasts the swap of one in ten.
 - **A region that has failed cannot check the next.** The step between them is large, and forced a further doubling and another audit. So both are drawn again, and the first time at the same reach.
 
 ## What it costs
