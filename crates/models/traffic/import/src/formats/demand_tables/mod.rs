@@ -100,6 +100,11 @@ impl DemandFile {
             .ok_or_else(|| at.error(format!("`{name}` is one class too many"), "merge some classes"))
     }
 
+    /// Whether its profile gives some part of each period no trips.
+    fn empties_a_part(&self, options: &Options) -> bool {
+        (if self.profile.is_empty() { &options.profile } else { &self.profile }).contains(&0.0)
+    }
+
     /// A matrix's name may add a period or a word such as `trips` to that of a class, as a heading may.
     fn class_of_matrix(&self, name: &str) -> Option<String> {
         let (modes, periods) = (&self.modes, &self.periods);
@@ -321,6 +326,7 @@ fn add(
         zeros.classes.extend(class.as_ref().and_then(|name| file.modes.class(name).ok()));
         zeros.periods.extend(period.as_ref().map(|name| file.hours_of(name)));
     }
+    zeros.periods.extend((file.empties_a_part(options) && trips.has_untimed_cells()).then_some(Some(period)));
     if trips.tables_total() * file.scale.unwrap_or(1.0) == 0.0 {
         zeros.classes.extend(file.modes.class(class_name).ok().filter(|_| !says.class));
         zeros.periods.push((!says.when).then_some(period));
