@@ -33,6 +33,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [relay](relay.md) | How can the cost of frames follow machines, and not pairs of workers? |
 | [slow-machines](slow-machines.md) | Why did the first planners fail where workers share cores? |
 | [migration](migration.md) | How does a tile move while the run goes on? |
+| [audit-hash](audit-hash.md) | What may rest on a hash of an event? |
 | [jumping-spots](jumping-spots.md) | Why did the balancer lose on one machine, and what of agents that share cores? |
 | [load-metric](load-metric.md) | What is a tile's load, and a machine's capacity? |
 | [unpaced-collapse](unpaced-collapse.md) | Why did the benchmark of heavy rollback stop finishing, and recover from nothing? |
@@ -64,7 +65,9 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [copies](copies.md) | Which machines keep a piece? |
 | [one-account](one-account.md) | What must a run keep, and when can a machine go? |
 | [groups](groups.md) | How do a year's runs stay in few groups, and how many copies does a large cluster need? |
+| [spacing](spacing.md) | How do copies stay half the list of hosts apart? |
 | [mending](mending.md) | How are kept runs repaired without an epoch each, and when may a copy be freed? |
+| [freeing](freeing.md) | How can a copy be freed without trusting a clock? |
 | [repair](repair.md) | How do two copies stay two, and in two zones? |
 | [late-news](late-news.md) | How is a deletion kept safe from a heartbeat or a write that comes late? |
 | [client](client.md) | How does a client get every row once, and soon? |
@@ -86,6 +89,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [catalog](catalog.md) | Where are users' decisions kept, for any number of runs? |
 | [going-through-again](going-through-again.md) | What may `resume` change in a study, and which of a cluster's runs are the study's own? |
 | [order-of-cancels](order-of-cancels.md) | In which order do commands take effect, if no clock can be trusted? |
+| [named-settings](named-settings.md) | Who merges a command with the settings, and how is a deletion ordered? |
 | [recorded-answers](recorded-answers.md) | When is a list complete and a refusal final, and what can no design promise? |
 | [ages](ages.md) | How does `--keep` know a run's age, if no clock can be trusted? |
 | [members](members.md) | Which machines can end a run's epoch, who may share one, and when does a coordinator step down? |
@@ -134,6 +138,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [import-remainders](import-remainders.md) | How is input that is half understood kept from counting as understood? |
 | [import-precedence](import-precedence.md) | Which of several statements about a road or a class holds? |
 | [validation](validation.md) | Where do a validation's journey times come from, and which criteria does it state? |
+| [tallying-counts](tallying-counts.md) | How are counts put together? |
 | [stated-readings](stated-readings.md) | How is a table's meaning settled, without guessing from lists of words? |
 | [doubts-of-lists](doubts-of-lists.md) | Which doubts does a list of trips get, and when is an unread column asked about? |
 | [import-speed](import-speed.md) | How does a region import in seconds? |
@@ -167,6 +172,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [stretches](stretches.md) | How does a region iterate without laying out the whole network three times an iteration? |
 | [own-pace](own-pace.md) | How do projects go on without waiting for each other, and still give one result? |
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
+| [region-audit](region-audit.md) | How does the simulator check a region? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |
 | [earlier-verdicts](earlier-verdicts.md) | What did earlier methods give in the tests of studies and verdicts? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |
@@ -186,6 +192,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [reserved-lanes](reserved-lanes.md) | How does a link of one queue keep a lane for car pools? |
 | [trips-with-no-way](trips-with-no-way.md) | What is the verdict on a project that connects trips, or delays them into a ban? |
 | [appraisal](appraisal.md) | How does a ranking become a benefit-cost ratio? |
+| [sound-ratios](sound-ratios.md) | Why were ratios wrong, and what do the fixes rest on? |
 | [responding-demand](responding-demand.md) | How is a project judged whose trips differ from the base's? |
 | [ledger](ledger.md) | How does `measure` know which link caused a delay? |
 | [emissions](emissions.md) | How does each link's speed count, by class and zone and under every seed? |

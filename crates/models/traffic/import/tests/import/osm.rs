@@ -125,6 +125,7 @@ fn lanes_that_are_kept_for_others_are_not_for_cars() {
         ("lanes=6,lanes:bus=2", [2.0, 2.0]),
         ("lanes=3,lanes:forward=2,lanes:backward=1,lanes:bus:backward=1", [2.0, 0.0]),
         ("lanes=3,lanes:forward=2,lanes:psv:backward=1", [2.0, 0.0]),
+        ("lanes=2,lanes:bus:backward=1", [1.0, 0.0]),
         ("oneway=yes,lanes=1,lanes:bus=1", [0.0, 0.0]),
         ("oneway=yes,lanes=1,busway=lane", [1.0, 0.0]),
         ("lanes=4,lanes:psv=1,lanes:psv:forward=1", [1.0, 2.0]),

@@ -30,7 +30,7 @@ impl Lanes<'_> {
         self.is_two_way() && (sides[0] != sides[1] || lists.into_iter().any(|key| self.tag(&key).is_some()))
     }
 
-    /// Only counts that are stated for this direction show it. `busway=lane` is often given beside the other lanes' count.
+    /// Only a count of buses' lanes that is stated for this direction shows it. `busway=lane` is often given beside the other lanes' count.
     fn counts_only_buses(&self, side: usize) -> bool {
         let stated = |key: &str| {
             let is_the_only_way = self.runs[side] && !self.runs[1 - side] && self.contraflow(1 - side) == 0.0;
@@ -38,9 +38,8 @@ impl Lanes<'_> {
                 .or_else(|| self.count(key).filter(|_| is_the_only_way))
         };
         let buses = BUSES.iter().find_map(|mode| stated(&format!("lanes:{mode}")));
-        let by_difference =
-            || Some(self.count("lanes")? - self.count(&format!("lanes:{}", SIDES[1 - side]))?);
-        buses.is_some() && buses == stated("lanes").or_else(by_difference)
+        let is_shared = self.is_two_way() && self.count("lanes") >= Some(2.0);
+        buses.is_some() && buses == stated("lanes").or_else(|| self.shared_out(side).filter(|_| is_shared))
     }
 
     fn is_two_way(&self) -> bool {
