@@ -3,6 +3,7 @@
 use std::fs;
 
 use reqwest::Method;
+use serde_json::Value;
 
 use crate::job::{Job, command, settings};
 use crate::rig::{Cluster, eventually};
@@ -46,6 +47,55 @@ fn it_is_not_an_older_run_that_was_repaired_since() {
     before.iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
     eventually("a repair", || manifests_of(&older).find(|manifest| !before.contains(manifest)));
     assert_salvages(cluster, &later);
+}
+
+#[test]
+fn a_later_run_that_only_the_catalogs_show_is_named() {
+    let mut cluster = Cluster::start(3);
+    let (_, later) = (finished(&cluster, &[]), finished(&cluster, &["seed=6"]));
+    cluster.kill_together(0..3);
+    let disks = (0..3).map(|machine| cluster.data(machine));
+    let files = disks.clone().flat_map(|it| fs::read_dir(it.join("saved")).unwrap()).map(Result::unwrap);
+    files
+        .filter(|it| it.file_name().to_string_lossy().starts_with(&later))
+        .for_each(|it| fs::remove_file(it.path()).unwrap());
+    let salvage =
+        cluster.command("salvage").args(disks).arg("--out").arg(cluster.path("out")).output().unwrap();
+    assert!(
+        salvage.status.code() == Some(3) && String::from_utf8_lossy(&salvage.stderr).contains(&later),
+        "{salvage:?}"
+    );
+}
+
+/// Its label files read the region's cordon from an earlier run.
+#[test]
+fn a_projects_loading_in_a_region_is_salvaged() {
+    let mut cluster = Cluster::start(2);
+    let run = |cluster: &Cluster, line: &str| {
+        let (command, words) = line.split_once(' ').unwrap();
+        let output =
+            cluster.command(command).args(words.split(' ')).current_dir(cluster.path("")).output().unwrap();
+        assert!(
+            output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("panicked"),
+            "{output:?}"
+        );
+    };
+    run(&cluster, "example town");
+    run(&cluster, "assign town/scenario.toml --out study --iterations 1 --sequential");
+    let options = format!(
+        "--seeds 2 --iterations 1 --keep-iterations --region 2 --cluster https://{}",
+        cluster.api.addresses[0]
+    );
+    run(&cluster, &format!("compare study --project town/project.toml --out bridge {options}"));
+    cluster.kill_together(0..2);
+    let record: Value =
+        serde_json::from_slice(&fs::read(cluster.path("bridge/chain-record.json")).unwrap()).unwrap();
+    let is_wanted = |name: &str| name.contains("-project-0") && name.ends_with("-loading");
+    let loading =
+        record["runs"].as_array().unwrap().iter().find(|it| is_wanted(it["name"].as_str().unwrap()));
+    let (id, disks) =
+        (loading.unwrap()["id"].as_str().unwrap(), [0, 1].map(|it| cluster.data(it).display().to_string()));
+    run(&cluster, &format!("salvage {} --run {id} --out out", disks.join(" ")));
 }
 
 #[test]

@@ -200,6 +200,21 @@ fn salvage_takes_the_run_that_was_saved_here_and_not_another_clusters_with_its_i
 }
 
 #[test]
+fn salvage_names_another_clusters_run_with_the_id_and_can_be_told_to_take_it() {
+    let (cluster, other, digest) = with_two_strangers();
+    let salvage = |out: &str, more: &[&str]| {
+        let (mut salvage, out) = (cluster.command("salvage"), cluster.path(out));
+        salvage.args((0..3).map(|it| cluster.data(it))).args(["--run", RUN, "--out"]).arg(&out).args(more);
+        let said = String::from_utf8(salvage.output().unwrap().stderr).unwrap();
+        let summary: Value = serde_json::from_slice(&fs::read(out.join("summary.json")).unwrap()).unwrap();
+        (summary["digest"] == digest, said)
+    };
+    let (is_the_firsts, said) = salvage("second", &[]);
+    let first = said.split_once("--from ").unwrap().1.split(' ').next().unwrap();
+    assert!(!is_the_firsts && first != other && salvage("first", &["--from", first]).0, "{said}");
+}
+
+#[test]
 fn adoption_passes_over_a_run_whose_deletion_one_disk_missed_and_can_be_completed_later() {
     let mut cluster = Cluster::start(3);
     miss_a_deletion(&mut cluster, RUN);

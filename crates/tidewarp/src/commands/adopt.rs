@@ -64,8 +64,9 @@ pub fn adopt(options: &Options) -> anyhow::Result<()> {
     let refused = with(Adoption::IdTaken);
     ensure!(
         source.is_none() || refused.is_empty(),
-        "another run has the id of {}, so that stays where it is. `salvage` can read it from there",
-        refused.join(", ")
+        "another run has the id of {}, so that stays where it is. `salvage` can read it from there, with --run and --from {}",
+        refused.join(", "),
+        source.map_or("", |it| it)
     );
     Ok(())
 }

@@ -39,6 +39,17 @@ impl World<'_> {
         }
     }
 
+    /// Once every run has its copies, no agent may go on saying that it lacks a file.
+    fn check_alarms(&self) {
+        let is_whole = |run| !self.lacks_a_piece(run) && *self.copies_of(run).end() <= self.survivors().len();
+        if self.register.record.iter().flat_map(|it| it.runs.entries()).all(|it| is_whole(it.run())) {
+            for machine in &self.machines {
+                let bad_files = machine.agent.as_ref().map_or(0, |it| it.state.copy_status().bad_files);
+                assert_eq!(bad_files, 0, "{} still counts bad files", machine.address);
+            }
+        }
+    }
+
     /// Ends the seed once every other run has ended and every deletion is complete, or first waits for the register to be left alone.
     pub(super) fn end_at_rest(&mut self, ending: Ending) {
         let has_other_runs =
@@ -59,6 +70,7 @@ impl World<'_> {
         let deadline = since + LONGEST_UNREST + self.further_patience();
         assert!(self.register.written_at < deadline, "a cluster at rest goes on writing");
         if self.now > self.register.written_at.max(since) + SILENCE {
+            self.check_alarms();
             self.mark(Mark::Rested);
             self.end(ending);
         }

@@ -25,11 +25,13 @@ fn copies_stay_apart_through_reboots() {
     }
 }
 
-/// The later half of the list is away from the start. It returns while the run is at work, or long after.
+/// The end of the list is away from the start. It returns while the run is at work, or long after. In the last case the scenario's keepers
+/// are far enough apart already.
 #[test]
 fn copies_that_had_to_lie_near_each_other_are_parted() {
-    for (seed, (outage, machines)) in (1..).zip([(15_000, Some(2)), (200_000, Some(2)), (200_000, None)]) {
-        let blows = [6, 7, 8, 9, 10, 11].map(|it| (Fault::PowerCut, it, 0, outage));
+    let cases = [(6, 15_000, Some(2)), (6, 200_000, Some(2)), (7, 200_000, None)];
+    for (seed, (first, outage, machines)) in (1..).zip(cases) {
+        let blows = Vec::from_iter((first..12).map(|it| (Fault::PowerCut, it, 0, outage)));
         let story = finish_after(seed, 12, &blows, |plan| plan.settings.machines = machines);
         let parting = if outage < 60_000 { Mark::MachineJoined } else { Mark::Restated };
         assert!(story.marks.contains_key(&parting) && !needed_an_operator(&story), "{story:?}");

@@ -99,6 +99,17 @@ impl SavedFolder {
         Ok(standing.chain(present.tombstones().iter()).collect())
     }
 
+    /// Those that its catalog lists as submitted after this run, each with its date.
+    pub fn runs_after(&self, run: RunId) -> io::Result<Vec<(u64, RunId)>> {
+        let catalog = files::read(&*self.storage)?.catalog;
+        let Some(own) = catalog.entry(run) else { return Ok(Vec::new()) };
+        Ok(catalog
+            .entries()
+            .filter(|it| it.submitted > own.submitted)
+            .map(|it| (it.submitted, it.run()))
+            .collect())
+    }
+
     /// Its owner, and the clusters whose deletions it has kept.
     pub(super) fn clusters_known(&self) -> impl Iterator<Item = Owner> {
         self.names.iter().filter_map(|name| deleter(name)).map(Some).chain([self.owner])

@@ -118,6 +118,7 @@ impl Run {
             losses,
             has_scenario: has_scenario && !is_void && !self.bad.iter().any(is_scenario),
             has_surplus: has_surplus || has_new_piece,
+            flawed: self.newest_share().filter(|it| self.bad_file_of(it).is_some()).map(|it| it.manifest.id),
             is_unreadable,
         }
     }

@@ -26,6 +26,8 @@ pub struct Layout {
     pub with_surplus: Vec<Address>,
     /// Whether some disk has a restatement that was never recorded, and so cannot be told what to remove.
     has_later_manifest: bool,
+    /// Whether some disk has lost a file that enough others still have. It would go on missing that.
+    lacks_a_spare: bool,
 }
 
 pub struct Plan {
@@ -68,6 +70,7 @@ impl Layout {
             layout.with_spares.extend(has_spares(held, entry).then(|| machine.clone()));
             let may_remove = !heartbeat.is_draining()
                 && matches!(heartbeat.disk_fault, None | Some(DiskFault::Refused(_)));
+            layout.lacks_a_spare |= held.flawed == Some(entry.saved) && heartbeat.can_keep_copies();
             let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
             // A stopped run may yet have to go on from another checkpoint.
             if may_remove && (!is_stopped || manifests().all(|it| it.gvt == entry.gvt)) {
@@ -90,6 +93,7 @@ impl Layout {
             Keepers::of(roster, copies).is_some_and(|it| it.regroup(group, holders, &roster.groups) != *group)
         };
         self.has_later_manifest
+            || self.lacks_a_spare
             || (!self.with_surplus.is_empty() && entry.saved.epoch.lineage != present)
             || self.groups.iter().filter(is_odd).any(moves)
     }

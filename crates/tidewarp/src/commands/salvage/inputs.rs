@@ -12,20 +12,23 @@ use tidewarp_run::progress::note;
 use super::{Disks, Doubts};
 use crate::Models;
 
+/// Says whether the scenario then has all that it reads.
 pub(super) fn attach(
     scenario: &mut Scenario,
     disks: &mut Disks,
     models: &Models,
     doubts: &mut Doubts,
-) -> anyhow::Result<()> {
-    let named = BTreeSet::from_iter(ids_named_in(scenario));
+) -> anyhow::Result<bool> {
+    let (named, mut has_all) = (BTreeSet::from_iter(ids_named_in(scenario)), true);
     for &run in &named {
         let is_attached = scenario.files.keys().any(|key| key.starts_with(&format!("{run}/")));
         let others = named.iter().filter(|&&it| it != run).map(ToString::to_string).collect();
         if is_attached || !models.reads_beyond(scenario, others) {
             continue;
         }
-        match tables_of(run, disks, doubts)? {
+        let tables = tables_of(run, disks, doubts)?;
+        has_all &= tables.is_some();
+        match tables {
             Some(tables) => scenario.files.extend(tables),
             None => note(format_args!(
                 "It read the tables of run {run}, which these disks do not hold in full, so `verify` and `report` \
@@ -33,7 +36,7 @@ pub(super) fn attach(
             )),
         }
     }
-    Ok(())
+    Ok(has_all)
 }
 
 fn tables_of(

@@ -3,6 +3,7 @@ mod inputs;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -10,12 +11,14 @@ use tidewarp_checkpoint::{
     CheckpointId, Contents, EpochId, FileId, HistoryId, Manifest, Part, PieceKind, PieceRef, PieceStore,
     RunId, StoreError, positioned,
 };
+use tidewarp_client::UNLABELLED;
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
-use tidewarp_node::{Bucket, SavedFolder};
+use tidewarp_node::{Bucket, Owner, SavedFolder};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
 use tidewarp_run::distributed::summarise;
+use tidewarp_run::earlier_runs::with_attached_runs;
 use tidewarp_run::exit::Exit;
 use tidewarp_run::finish::{closing_report, tell_of_moves};
 use tidewarp_run::hooks::Reviewer;
@@ -39,21 +42,34 @@ pub struct Options {
     /// The run, if it is not the latest on the disks
     #[arg(long, value_name = "ID")]
     run: Option<RunId>,
+    /// The cluster whose folders to read, as `adopt` names it, if two clusters have a run with one id
+    #[arg(long, value_name = "ID")]
+    from: Option<String>,
 }
 
 pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let (mut doubts, mut unread_folders) = (Doubts::default(), Doubts::default());
     let mut disks = Disks::open(&options.data, &mut unread_folders)?;
     disks.pass_over_deleted_runs(options.run, &mut unread_folders);
+    disks.0.retain(|(folder, _)| options.from.as_ref().is_none_or(|from| *from == name_of(folder.owner)));
     let manifests = disks.manifests(options.run, &mut doubts, &unread_folders)?;
     let manifest = &manifests[0];
+    disks.tell_of_namesakes(manifest);
     disks.learn(manifest.history())?;
     let spec = &manifest.spec;
     let scenario = disks.scenario(&manifest.scenario, &mut doubts)?;
     let mut scenario = scenario.map(|it| Scenario { model_version: manifest.model_version, ..it });
-    scenario.iter_mut().try_for_each(|it| inputs::attach(it, &mut disks, models, &mut doubts))?;
+    if let Some(own) = &mut scenario
+        && inputs::attach(own, &mut disks, models, &mut doubts)?
+    {
+        scenario = scenario.map(with_attached_runs);
+    }
     let request = scenario.clone().map(|scenario| Request { engine: Engine::Salvaged, scenario });
-    let needs = request.as_ref().map(|request| request.needs(models, &AfterRun { no_report: true }));
+    // A model panics if its labels need an input that is gone, and that must not cost the rows.
+    let needs = request.as_ref().map(|request| {
+        catch_unwind(AssertUnwindSafe(|| request.needs(models, &AfterRun { no_report: true })))
+            .unwrap_or_else(|_| Err(anyhow::anyhow!("it failed as it made them")))
+    });
     let lack = |error: &_| note(format_args!("The model gives no label files for this scenario: {error:#}"));
     let mut needs = needs.and_then(|it| it.inspect_err(lack).ok()).unwrap_or_default();
     needs.names.extend([AFTER_GAPS, Folder::TIMELINE].map(String::from));
@@ -93,14 +109,24 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     if summary.reason.is_some() || scenario.is_none() || options.run.is_none() {
         doubts.0.extend(unread_folders.0);
     }
-    if let Some(reason) = doubts.beside(summary.reason.filter(|_| !missing.is_empty())) {
-        return Err(Exit::Stopped.because(reason));
+    let later = options.run.is_none().then(|| disks.later_run_than(manifest.run())).flatten().map(|later| {
+        format!("run {later} was submitted later than this one, but these disks have no manifest of it")
+    });
+    let reasons = Vec::from_iter(
+        doubts.beside(summary.reason.filter(|_| !missing.is_empty())).into_iter().chain(later),
+    );
+    if !reasons.is_empty() {
+        return Err(Exit::Stopped.because(reasons.join("\n")));
     }
     say(format_args!(
         "{} is missing from the furthest checkpoint of run {} on these disks. They cannot show whether it was published.",
         if scenario.is_some() { "Nothing" } else { "Only the scenario" },
         manifest.run()
     ))
+}
+
+fn name_of(owner: Owner) -> String {
+    owner.map_or(UNLABELLED.into(), |it| it.to_string())
 }
 
 /// The errors of reads that failed where no other copy would do. Those files may well be intact.
@@ -190,6 +216,10 @@ fn folders_at(path: &Path) -> anyhow::Result<Vec<io::Result<SavedFolder>>> {
     Ok(folders)
 }
 
+fn is_same_run(one: &Manifest, other: &Manifest) -> bool {
+    one.scenario.id.hash == other.scenario.id.hash && one.agrees_with(other)
+}
+
 fn survey(folder: SavedFolder) -> io::Result<(SavedFolder, Contents)> {
     PieceStore(&*folder.storage).contents().map(|contents| (folder, contents))
 }
@@ -257,6 +287,34 @@ impl Disks {
         }
     }
 
+    /// The last that a catalog lists after this run, and that none knows to be deleted.
+    fn later_run_than(&self, run: RunId) -> Option<RunId> {
+        let listed = self.0.iter().filter_map(|(folder, _)| folder.runs_after(run).ok()).flatten();
+        let deleted = self.0.iter().filter_map(|(folder, _)| folder.deleted_by(folder.owner).ok());
+        let deleted = Vec::from_iter(deleted);
+        listed
+            .filter(|&(_, later)| !deleted.iter().any(|it| it.contains(later)))
+            .max()
+            .map(|(_, later)| later)
+    }
+
+    fn tell_of_namesakes(&self, chosen: &Manifest) {
+        let is_namesake = |folder: &SavedFolder, &(run, id): &(RunId, CheckpointId)| {
+            run == chosen.run()
+                && PieceStore(&*folder.storage).manifest(run, id).is_ok_and(|it| !is_same_run(&it, chosen))
+        };
+        let holders = self
+            .0
+            .iter()
+            .filter(|(folder, contents)| contents.manifests.iter().any(|it| is_namesake(folder, it)));
+        for cluster in BTreeSet::from_iter(holders.map(|(folder, _)| name_of(folder.owner))) {
+            note(format_args!(
+                "These disks hold another run with the id {}, which --from {cluster} chooses.",
+                chosen.run()
+            ));
+        }
+    }
+
     /// Two clusters may each have a run with one id. The one that is meant is that which more of these disks have served.
     fn folders_of_its_cluster(&self, manifest: &Manifest) -> usize {
         let holders = self.0.iter().filter(|(_, it)| it.manifests.contains(&(manifest.run(), manifest.id)));
@@ -313,7 +371,7 @@ impl Disks {
         let chosen =
             manifests.iter().min_by_key(|it| Reverse((self.folders_of_its_cluster(it), it.submitted_at)));
         if let Some(chosen) = chosen.cloned() {
-            manifests.retain(|it| it.scenario.id.hash == chosen.scenario.id.hash && it.agrees_with(&chosen));
+            manifests.retain(|it| is_same_run(it, &chosen));
         }
         manifests
     }
