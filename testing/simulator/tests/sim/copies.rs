@@ -194,3 +194,19 @@ fn no_copy_is_freed_for_one_that_has_just_vanished_or_decayed() {
         after_a_return(seed, Some((fault, 4, 23_000, 1)));
     }
 }
+
+/// All nine machines have the manifest, but the run is too short to give each a part. The rig looks at the agents' counts once it is at rest.
+#[test]
+fn no_agent_goes_on_missing_a_spare_file() {
+    for victim in 0..9 {
+        let blows = [(Fault::VanishedFiles, victim, 30_000, 1)];
+        let story = finish_after(4 + 4 * victim as u64, 9, &blows, |plan| {
+            plan.subject = Subject::of::<Phold>(
+                "seed = 1\noutput.tables = ['events']\n\
+                 phold = { lps = 9, start_events = 2, lookahead = 10, mean_delay = 20, end = 30 }",
+            );
+            plan.settings.step = None;
+        });
+        assert!(story.marks.contains_key(&Mark::Rested), "{story:?}");
+    }
+}
