@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{Disk, Manifest, Outcome, PieceRef, manifest_name};
+use tidewarp_checkpoint::{Disk, Manifest, Outcome, PieceId, PieceRef, manifest_name};
 
 use super::checker::is_whole;
 use super::machine::{MachineId, machine_at};
@@ -189,6 +189,22 @@ impl World<'_> {
             (self.zones_of(holders.iter().copied()) < self.zones_wanted(manifest))
                 .then(|| format!("{name} was left in too few zones, on {holders:?}"))
         })
+    }
+
+    /// While only full disks are amiss, nothing excuses the removal of a piece's only far copy.
+    pub(super) fn check_distance_without(&self, machine: MachineId, piece: PieceId) {
+        let is_harmless = |it: &Fault| matches!(it, Fault::FullDisk | Fault::PowerCut | Fault::StolenTime);
+        let are_up = self.machines.iter().all(|it| self.now > it.down_until);
+        let Some(manifest) = self.checker.manifests_of(piece.history.run).last() else { return };
+        let others = Vec::from_iter(self.holders_of(piece));
+        assert!(
+            !(are_up
+                && self.now < self.machines[machine].full_until
+                && self.copies.faults.iter().all(is_harmless))
+                || self.lie_apart(&others, manifest)
+                || !self.lie_apart(&[&others[..], &[machine]].concat(), manifest),
+            "m{machine} freed the only far copy of {piece}"
+        );
     }
 
     /// Without zones, no stretch of the list that is as long as the hosts divided by the copies has two of them.

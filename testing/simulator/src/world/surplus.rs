@@ -82,7 +82,7 @@ impl World<'_> {
         self.can_do_without(machine, piece, &holders)
     }
 
-    fn holders_of(&self, piece: PieceId) -> BTreeSet<MachineId> {
+    pub(super) fn holders_of(&self, piece: PieceId) -> BTreeSet<MachineId> {
         (0..self.machines.len()).filter(|&it| self.machines[it].disk.holds(&piece.to_string())).collect()
     }
 

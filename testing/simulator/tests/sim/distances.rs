@@ -37,3 +37,29 @@ fn copies_that_had_to_lie_near_each_other_are_parted() {
         assert!(story.marks.contains_key(&parting) && !needed_an_operator(&story), "{story:?}");
     }
 }
+
+/// The second of six hosts is away at the start, so the third works, and is paired with the fifth. The sixth stands by.
+#[test]
+fn a_run_at_work_parts_its_copies_when_any_host_returns() {
+    for seed in 1..=3 {
+        let story = finish_after(seed, 6, &[(Fault::PowerCut, 1, 0, 15_000)], |plan| {
+            plan.settings.machines = Some(4);
+        });
+        assert!(story.marks[&Mark::Enrolment] == 2, "{story:?}");
+    }
+}
+
+/// The last of six hosts is full when a reboot has its pieces copied to a nearer one.
+#[test]
+fn a_full_disk_keeps_the_only_far_copy() {
+    for seed in 1..=3 {
+        let blows = [
+            (Fault::FullDisk, 5, 60_000, 200_000),
+            (Fault::OtherRun, 0, 1000, 1),
+            (Fault::PowerCut, 1, 20_000, 20_000),
+            (Fault::StolenTime, 0, 60_000, 1),
+        ];
+        let story = finish_after(seed, 6, &blows, |plan| plan.settings.workers = Some(6));
+        assert!(story.marks.contains_key(&Mark::SurplusFreed), "{story:?}");
+    }
+}

@@ -104,6 +104,12 @@ impl Groups {
                 group.iter().map(|it| ranks[it]).collect()
             });
         }
+        // A member whose far partners are all sick keeps a copy beside those of some group that is far enough.
+        let far = Vec::from_iter(chosen.values().filter(|it| spacing.are_apart(named(it))).cloned());
+        let near = chosen.iter_mut().filter(|(_, it)| !spacing.are_apart(named(it)));
+        for ((&rank, group), far) in near.zip(far.iter().cycle()) {
+            *group = BTreeSet::from_iter(far.iter().copied().chain([rank])).into_iter().collect();
+        }
         chosen.iter_mut().for_each(|(rank, group)| group.sort_by_key(|it| it != rank));
         chosen.into_values().collect()
     }
@@ -153,12 +159,21 @@ impl<'a> Keepers<'a> {
         let is_served = |machine, places: &[usize]| {
             self.spacing.can_complete(&[self.spacing.place(machine)], places, self.spacing.least)
         };
-        for &machine in machines {
-            if is_served(machine, &places) || !is_served(machine, &self.places) {
+        let first = self.able.iter().copied().min_by_key(|it| self.spacing.place(it));
+        for (at, machine) in
+            machines.iter().copied().chain(first.filter(|_| !machines.is_empty())).enumerate()
+        {
+            // If none of them has a partner, they need some other group.
+            let is_content = match at < machines.len() {
+                true => is_served(machine, &places),
+                false => self.spacing.can_complete(&[], &places, self.spacing.least),
+            };
+            if is_content || !is_served(machine, &self.places) {
                 continue;
             }
             let alone = [machine.clone()];
-            for partner in &*self.regroup(&alone.clone().into(), &alone, groups) {
+            let group = self.regroup(&alone.clone().into(), &alone, groups);
+            for partner in group.iter().filter(|_| self.spacing.are_apart(&*group)) {
                 if let Err(at) = places.binary_search(&self.spacing.place(partner)) {
                     places.insert(at, self.spacing.place(partner));
                     partners.push(partner.clone());

@@ -151,3 +151,25 @@ fn computers_come_before_distance_and_the_pieces_come_to_rest() {
     settle(&mut kept, 2, &mut roster);
     assert_eq!(Vec::from_iter(kept.into_keys()), [pair([0, 3]), pair([1, 2])]);
 }
+
+#[test]
+fn a_member_whose_only_partner_is_left_out_keeps_a_copy_beside_a_far_pair() {
+    let (machines, roster) = listed(4);
+    assert_eq!(*roster.groups.among(&machines[..3], 2, &roster), [vec![0, 2], vec![1, 0, 2], vec![2, 0]]);
+    let enrolled = Keepers::among(machines[..3].iter().collect(), 2, &roster);
+    assert_eq!(
+        enrolled.partners(&[&machines[1]], &roster.groups),
+        [machines[0].clone(), machines[2].clone()]
+    );
+}
+
+#[test]
+fn a_zone_counts_only_while_its_machine_can_keep_copies() {
+    let (_, mut roster) = listed(6);
+    let gaps = [None, Some(Draining::default())].map(|draining| {
+        let guest = AgentHeartbeat { zone: Some("cloud".into()), draining, ..heartbeat() };
+        roster.hear(Duration::ZERO, &"guest".into(), guest, None);
+        Spacing::of(&roster, 2).least
+    });
+    assert_eq!(gaps, [1, 3]);
+}

@@ -13,6 +13,7 @@ use crate::groups::{Groups, Keepers};
 use crate::placement::SPARE_COPIES;
 use crate::recovery::is_left_unpublished;
 use crate::roster::Roster;
+use crate::spacing::Spacing;
 
 #[derive(Default)]
 pub struct Layout {
@@ -80,6 +81,13 @@ impl Layout {
                 layout.with_surplus.extend(has_surplus.then(|| machine.clone()));
                 layout.has_later_manifest |= manifests().any(|it| it.id > entry.saved);
             }
+        }
+        // The manifest passes over a full disk, but its copies may be the only ones that lie far from the rest.
+        let can_keep = |it: &Address| roster.heartbeat(it).is_some_and(|it| it.can_keep_copies());
+        if !layout.with_surplus.iter().all(can_keep) {
+            let spacing = Spacing::counting(roster, entry.demand.copies as usize, |it| !it.is_draining());
+            let are_apart = layout.groups.values().chain([&layout.keepers]).all(|it| spacing.are_apart(it));
+            layout.with_surplus.retain(|it| are_apart || can_keep(it));
         }
         Some(layout).filter(|it| !it.keepers.is_empty())
     }

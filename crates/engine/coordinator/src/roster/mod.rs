@@ -216,9 +216,10 @@ impl Roster {
         self.machines.get(machine)?.heartbeat.zone.as_deref()
     }
 
-    /// Whether any machine has named one, even if it is down now.
+    /// Whether any machine that can keep copies names one.
     pub fn has_zones(&self) -> bool {
-        self.machines.values().any(|it| it.heartbeat.zone.is_some())
+        let named = self.machines.iter().filter(|(_, it)| it.heartbeat.zone.is_some());
+        named.filter_map(|(machine, _)| self.heartbeat(machine)).any(AgentHeartbeat::can_keep_copies)
     }
 
     pub fn site_of(&self, machine: &Address) -> Site<'_> {
