@@ -35,6 +35,12 @@ A return tightens it again. A new group therefore keeps the distance of the whol
 Different computers come before distance, and the two can conflict: with four agents that take turns on two computers, the middle ones have no partner that is both.
 A group moves only to a strictly wider gap, so repairs come to rest.
 
+## What we had missed
+
+Independent testing found four more ways to near copies within half an hour. Each was a place where zones had a rule and the list had none, or the two were told apart wrongly:
+[a partner that stood by](bugs/one-reboot-leaves-a-run-at-work-with-near-copies.md), [a sick partner](bugs/run-that-leaves-out-a-host-keeps-copies-on-neighbours.md),
+[a full disk](bugs/freeing-takes-the-far-copy-off-a-full-disk.md) and [a drained machine's zone](bugs/machine-that-once-named-a-zone-turns-the-distance-off.md).
+
 ## What it costs
 
 - An allotment spans the list, so its frames cross racks where they did not. A run on every machine is placed as before.

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewarp_checkpoint::Address;
-use tidewarp_messages::AgentHeartbeat;
 
 use crate::roster::Roster;
 
@@ -28,12 +27,7 @@ pub struct Spacing {
 
 impl Spacing {
     pub fn of(roster: &Roster, copies: usize) -> Self {
-        Self::counting(roster, copies, AgentHeartbeat::can_keep_copies)
-    }
-
-    /// As if just those hosts could keep copies that are up and pass this test.
-    pub fn counting(roster: &Roster, copies: usize, counts: fn(&AgentHeartbeat) -> bool) -> Self {
-        let can_keep = |it: &&Address| roster.heartbeat(it).is_some_and(counts);
+        let can_keep = |it: &&Address| roster.heartbeat(it).is_some_and(|it| it.can_keep_copies());
         let (hosts, has_zones) = (roster.hosts(), roster.has_zones());
         let gap = |hosts: usize| if has_zones || copies < 2 { 1 } else { (hosts / copies).max(1) };
         let (least, lasting) = (gap(hosts.iter().filter(can_keep).count()), gap(hosts.len()));

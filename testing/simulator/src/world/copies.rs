@@ -13,7 +13,7 @@ use super::checker::is_whole;
 use super::machine::{MachineId, machine_at};
 use super::stops::SETTLING;
 use super::{Event, World};
-use crate::Fault;
+use crate::{Fault, Mark};
 
 /// Time to find a copy that has decayed, and then to replace it, or to use up the run's patience if it was the last.
 const LONGEST_BREACH: Duration = Duration::from_secs(180);
@@ -191,14 +191,14 @@ impl World<'_> {
         })
     }
 
-    /// While only full disks are amiss, nothing excuses the removal of a piece's only far copy.
+    /// A repair passes over a full disk, but its copy must stay if it is the only far one.
     pub(super) fn check_distance_without(&self, machine: MachineId, piece: PieceId) {
         let is_harmless = |it: &Fault| matches!(it, Fault::FullDisk | Fault::PowerCut | Fault::StolenTime);
-        let are_up = self.machines.iter().all(|it| self.now > it.down_until);
+        let is_seen = self.story.marks.contains_key(&Mark::DiskRefusedWrite);
         let Some(manifest) = self.checker.manifests_of(piece.history.run).last() else { return };
         let others = Vec::from_iter(self.holders_of(piece));
         assert!(
-            !(are_up
+            !(is_seen
                 && self.now < self.machines[machine].full_until
                 && self.copies.faults.iter().all(is_harmless))
                 || self.lie_apart(&others, manifest)

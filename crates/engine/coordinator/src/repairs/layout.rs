@@ -85,9 +85,14 @@ impl Layout {
         // The manifest passes over a full disk, but its copies may be the only ones that lie far from the rest.
         let can_keep = |it: &Address| roster.heartbeat(it).is_some_and(|it| it.can_keep_copies());
         if !layout.with_surplus.iter().all(can_keep) {
-            let spacing = Spacing::counting(roster, entry.demand.copies as usize, |it| !it.is_draining());
-            let are_apart = layout.groups.values().chain([&layout.keepers]).all(|it| spacing.are_apart(it));
-            layout.with_surplus.retain(|it| are_apart || can_keep(it));
+            let mut spacing = Spacing::of(roster, entry.demand.copies as usize);
+            spacing.least = spacing.lasting;
+            let widens = |machine| {
+                let mut holders = layout.groups.values().chain([&layout.keepers]);
+                holders.any(|it| spacing.gap(it.iter().chain([machine])) > spacing.gap(it))
+            };
+            layout.with_surplus =
+                layout.with_surplus.iter().filter(|it| can_keep(it) || !widens(*it)).cloned().collect();
         }
         Some(layout).filter(|it| !it.keepers.is_empty())
     }
