@@ -46,8 +46,9 @@ impl Headings<'_> {
         let has_periods = table.headings().any(|it| it.split('_').any(|word| self.is_period(word)));
         let [plain, mut whole] = [outside, &label].map(|text| self.of_words(text, has_periods));
         whole.counts_persons |= words_of(table.remark(at)).iter().any(|word| lists("persons", word));
-        if twins.is_empty() {
-            // A lone `Trips (AM)` leaves when the table does.
+        if twins.is_empty() && whole.scope.period.as_deref() == Some("am") && !self.periods.contains_key("am")
+        {
+            // A lone `Trips (AM)` leaves when the table does, which is in the morning unless that says otherwise.
             (whole.scope.hours, whole.scope.period) = (plain.scope.hours, plain.scope.period.clone());
         }
         let is_a_capital =
@@ -110,7 +111,7 @@ impl Headings<'_> {
         span.map_or(Hours::Other, Hours::Span)
     }
 
-    fn of_words(&self, text: &str, has_periods: bool) -> Title {
+    pub fn of_words(&self, text: &str, has_periods: bool) -> Title {
         let (span, rest) = match text.trim() {
             text if self.periods.contains_key(&text.to_lowercase()) => {
                 (Some(text.to_lowercase()), String::new())
@@ -187,7 +188,10 @@ fn split_span(text: &str) -> (Option<String>, String) {
     let start = text.find(|letter: char| letter.is_ascii_digit()).unwrap_or(0);
     let (before, rest) = text.split_at(start);
     let span = rest.trim_end_matches([')', ']']);
-    let is_a_clock = span.contains(':') || (span.len() == 9 && span < "1950");
+    let hours = span.strip_suffix('h').filter(|it| !it.contains('h')).map(str::trim_end);
+    let has_a_unit = hours.is_some() || ["am", "pm"].iter().any(|half| span.to_lowercase().ends_with(half));
+    let span = hours.unwrap_or(span);
+    let is_a_clock = has_a_unit || span.contains(':') || (span.len() == 9 && span < "1950");
     match parse_span(span) {
         Some(_) if before.is_empty() || is_a_clock => (Some(span.into()), before.into()),
         _ => (None, text.into()),
