@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use tidewarp_catalog::Entry;
 use tidewarp_coordinator::Record;
 
 use super::World;
+use super::checker::is_whole;
 use super::machine::MachineId;
 use crate::{Ending, Mark};
 
@@ -39,15 +41,17 @@ impl World<'_> {
         }
     }
 
-    /// Once every run has its copies, no agent may go on saying that it lacks a file.
-    fn check_alarms(&self) {
-        let is_whole = |run| !self.lacks_a_piece(run) && *self.copies_of(run).end() <= self.survivors().len();
-        if self.register.record.iter().flat_map(|it| it.runs.entries()).all(|it| is_whole(it.run())) {
-            for machine in &self.machines {
-                let bad_files = machine.agent.as_ref().map_or(0, |it| it.state.copy_status().bad_files);
-                assert_eq!(bad_files, 0, "{} still counts bad files", machine.address);
-            }
-        }
+    /// Some machine that says that it lacks a file, though every run is whole and has its copies.
+    fn false_alarm(&self) -> Option<MachineId> {
+        let is_held = |name: String| self.machines.iter().any(|it| it.disk.holds(&name));
+        let can_be_mended = |entry: &Entry| {
+            self.manifest_of(entry).is_some_and(|it| it.owed.pieces.is_empty() && is_whole(it, is_held))
+                && *self.copies_of(entry.run()).end() <= self.survivors().len()
+        };
+        let mut entries = self.register.record.iter().flat_map(|it| it.runs.entries());
+        let mut agents = self.machines.iter().map(|it| it.agent.as_ref());
+        let alarmed = agents.position(|it| it.is_some_and(|it| it.state.copy_status().bad_files > 0));
+        alarmed.filter(|_| entries.all(can_be_mended))
     }
 
     /// Ends the seed once every other run has ended and every deletion is complete, or first waits for the register to be left alone.
@@ -70,7 +74,10 @@ impl World<'_> {
         let deadline = since + LONGEST_UNREST + self.further_patience();
         assert!(self.register.written_at < deadline, "a cluster at rest goes on writing");
         if self.now > self.register.written_at.max(since) + SILENCE {
-            self.check_alarms();
+            // A scrub may have found some decay just now.
+            if let Some(machine) = self.false_alarm() {
+                return assert!(self.now < deadline, "m{machine} still counts bad files");
+            }
             self.mark(Mark::Rested);
             self.end(ending);
         }
