@@ -9,5 +9,6 @@
 **The fix.** An agent says when its last manifest of a run lacks a file, and the run is then restated like any untidy one.
 
 **The test.** Once a simulated cluster is at rest with all its runs whole, no agent may count a bad file. `no_agent_goes_on_missing_a_spare_file` leads it to this case.
+The check also found that a decayed scenario of a submission that was never saved stayed counted. That is now forgotten too.
 
 **What it cost.** One restatement for each such loss.

@@ -259,7 +259,10 @@ impl Holdings {
                     run.shares.iter().filter(move |it| (Some(it.manifest.id) < saved) == are_replaced);
                 BTreeSet::from_iter(shares.flat_map(|it| &it.files).copied())
             };
-            let lost = &(&(&files_of(true) & &run.bad) - &files_of(false)) - &run.in_doubt;
+            // Nor does anything need what a submission left that was never saved.
+            let left = run.unasked.iter().copied().map(FileId::Piece).filter(|_| saved.is_none());
+            let needless = BTreeSet::from_iter(files_of(true).into_iter().chain(left));
+            let lost = &(&(&needless & &run.bad) - &files_of(false)) - &run.in_doubt;
             if !lost.is_empty() {
                 self.change(id).forget(&lost);
             }
