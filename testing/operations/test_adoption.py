@@ -244,3 +244,29 @@ def test_a_finish_that_no_catalog_has_is_proved_by_fewer_machines_than_it_has_co
         cluster.run("adopt", "--from", origin)
     until("the run's end", lambda: cluster.status(run).get("state") == "finished", 20)
     assert cluster.gives(run, 1)
+
+
+def test_a_folder_that_comes_under_a_living_agent_is_listed_and_holds_up_its_drain(site):
+    old = site.cluster(OLD[:2]).start()
+    run, origin = old.finished(1, end=SHORT), old.identity()
+    old.kill()
+    cluster = site.cluster([0, 1]).start(0, 1, 2, 6)
+    cluster.await_one_coordinator()
+    (site.folder / f"d{OLD[0]}/saved").rename(site.folder / f"d2/saved-{origin}")
+    (site.folder / f"d{OLD[1]}/saved").rename(site.folder / f"d6/saved-{origin}")
+    status, said = until("a verdict", lambda: (it := cluster.ask("/drain", "POST", machine=2))[0] and b"yet to hear" not in it[1] and it)
+    assert status == 503, said
+    until("the drain to name the run", lambda: run.encode() in cluster.ask("/drain", "POST", machine=2)[1], 30)
+    until("both folders", lambda: len(cluster.foreign()[0]["machines"]) == 2)
+
+
+def test_a_run_whose_only_manifest_is_damaged_is_adopted_all_the_same(site):
+    old = site.cluster([0, 1]).start()
+    run, origin = old.finished(1, end=SHORT), old.identity()
+    old.kill()
+    for manifest in site.folder.glob("d0/saved/*.manifest"):
+        manifest.write_bytes(manifest.read_bytes()[:-1])
+    cluster = site.cluster([2, 3, 0]).start()
+    cluster.await_one_coordinator()
+    cluster.run("adopt", "--from", origin)
+    assert list(cluster.states()) == [run]

@@ -4,12 +4,18 @@ import http.client
 import json
 import shutil
 import signal
+import socket
 from contextlib import closing
 
 import pytest
-from conftest import until
+from conftest import scenario, until
 
 SHORT = 2_000_000
+
+
+def short_scenario(site):
+    (site.folder / "short.toml").write_text(scenario(1, end=SHORT))
+    return "short.toml"
 
 
 def view(cluster):
@@ -43,8 +49,7 @@ def test_resume_leaves_the_settings_that_it_is_not_given_though_its_folder_has_o
 
 def test_resume_makes_the_copies_that_it_is_given_though_its_folder_records_them_already(site):
     cluster = site.cluster([0, 1, 2]).start()
-    (site.folder / "s.toml").write_text(site.scenario(1).read_text().replace("200000000", str(SHORT)))
-    cluster.run("run", "s.toml", "--copies", 3, "--no-report", "--out", "out")
+    cluster.run("run", short_scenario(site), "--copies", 3, "--no-report", "--out", "out")
     (run,) = cluster.states()
     assert cluster.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 2}}) == 204
     until("fewer copies", lambda: copies(cluster, run) == {2})
@@ -148,3 +153,22 @@ def test_a_run_that_is_going_takes_up_a_further_checkpoint_that_adopt_brings(sit
     until("the run to go on", lambda: any(it["machines"] for it in view(home)["runs"]))
     home.run("adopt", "--from", origin)
     until("the further checkpoint", lambda: home.status(run).get("events_committed", 0) >= saved, 30)
+
+
+def test_a_finished_folder_records_no_cluster_that_lacks_its_run(site):
+    cluster, other = site.cluster([0, 1]).start(), site.cluster([2, 3]).start()
+    cluster.run("run", short_scenario(site), "--no-report", "--out", "out")
+    before = (site.folder / "out/run.json").read_text()
+    assert "may not have been told" in other.run("resume", "out", "--no-report").stderr
+    assert (site.folder / "out/run.json").read_text() == before
+
+
+def test_a_resume_reaches_the_cluster_that_adopted_its_run_though_an_old_host_is_silent(site):
+    old = site.cluster([0, 1, 2]).start()
+    site.run("run", short_scenario(site), "--cluster", old.url(), "--copies", 3, "--no-report", "--out", "out")
+    origin = old.identity()
+    old.kill()
+    cluster = site.cluster([0, 1, 3]).start()
+    cluster.run("adopt", "--from", origin)
+    with socket.create_server((site.address(2).split(":")[0], 7400)):
+        until("the cluster to be told", lambda: "told" not in site.run("resume", "out", "--no-report").stderr, 60)

@@ -95,10 +95,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     if let Some(home) = home.as_ref().filter(|_| !others.is_empty()) {
         tracing::info!("this agent serves the folder {}, which must stay, and not {others}", home.name());
     }
-    let provenance = Provenance {
-        unadopted: portions.iter().flat_map(Portion::at_stake).collect(),
-        knows_of_others: portions.iter().any(|it| !it.runs.is_empty() || !it.deleted.is_empty()),
-    };
+    let provenance = Portion::provenance(&portions);
     for Portion { owner, .. } in portions.iter().filter(|it| it.at_stake().next().is_some()) {
         match owner.filter(|&it| it != line.cluster()) {
             Some(other) => tracing::warn!(

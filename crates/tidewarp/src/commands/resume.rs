@@ -156,10 +156,6 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
     };
     let reviewer = Reviewer { models, scenario: &run.scenario };
     if let Some(mut summary) = whole {
-        // New copies are recorded only once they are made, or a second try would take them for the run's own.
-        if !options.access.cluster.is_empty() && !has_new_copies {
-            request.save(&folder, models)?;
-        }
         if !folder.has(Folder::SUMMARY)? && !folder.has(Folder::TIMELINE)? {
             // The command was killed just before it wrote them.
             folder.write_timeline(&[])?;
@@ -177,10 +173,14 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
             }
             if has_new_copies {
                 cluster.set_copies(cluster.job.run, &interrupt).map_err(from_client)?;
-                request.save(&folder, models)?;
             }
-        } else if let Some(job) = request.engine.job() {
-            remind(&request.engine, &options.access, &[job.run], Reminder::Resumption);
+        }
+        let runs = Vec::from_iter(request.engine.job().map(|job| job.run));
+        let has_the_run = has_new_copies
+            || options.recompute && is_on_cluster
+            || remind(&request.engine, &options.access, &runs, Reminder::Resumption);
+        if has_the_run && (has_new_copies || !options.access.cluster.is_empty()) {
+            request.save(&folder, models)?;
         }
         return Ok(());
     }

@@ -363,7 +363,7 @@ impl Api {
         Ok(portions)
     }
 
-    async fn at_home<T: Send + 'static>(
+    pub(super) async fn at_home<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Home) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {

@@ -27,6 +27,9 @@ enum Leaving {
 pub(super) async fn begin(State(api): Shared) -> Result<StatusCode, Failure> {
     let machine = &api.context.identity.address;
     let conflict = |why: String| Failure::new(StatusCode::CONFLICT, why);
+    if !api.context.agent.inspect(Agent::is_draining).await {
+        api.look_at_other_folders().await?;
+    }
     let judge = api.context.agent.inspect(|agent| agent.coordinator().cloned()).await;
     match api.drain(Leaving::ForGood, LONGEST_DRAIN_REQUEST, |_| true).await {
         Some(DrainVerdict::Drained) => Ok(StatusCode::NO_CONTENT),

@@ -12,6 +12,7 @@ mod failure;
 mod ipc;
 mod leftovers;
 mod metrics;
+mod other_folders;
 mod peers;
 mod pieces;
 mod published;

@@ -93,7 +93,7 @@ impl Server {
     }
 
     pub(crate) async fn look_for_leftovers(self: Arc<Self>) {
-        self.api.look_for_leftovers().await;
+        tokio::join!(self.api.look_for_leftovers(), self.api.watch_other_folders());
     }
 
     pub(crate) async fn attend_to_drains(self: Arc<Self>) {

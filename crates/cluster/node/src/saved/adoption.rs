@@ -72,9 +72,8 @@ impl Order {
             };
             let mut holders = Vec::from_iter(machines.iter().zip(&disks));
             holders.sort_by_key(|(_, disk)| std::cmp::Reverse(reach(disk)));
-            // Some machine must take the commands for a run of which no manifest has come.
-            holders
-                .truncate(disks.iter().filter(|it| !it.is_empty()).count().max((!new.contains(&run)).into()));
+            // Some machine must take the entry or the commands of a run of which no intact manifest has come.
+            holders.truncate(disks.iter().filter(|it| !it.is_empty()).count().max(item.is_some().into()));
             for (rank, (machine, _)) in holders.into_iter().enumerate() {
                 rounds[rank.min(1)].entry(machine.clone()).or_default().push((run, scenario, item.clone()));
             }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_catalog::{Decisions, Entry, Grounds, Item, Witness, files};
 use tidewarp_checkpoint::{ClusterId, FileId, HistoryId, Manifest, PieceStore, RunId, Storage};
 use tidewarp_legacy::disk::part_named;
+use tidewarp_messages::Provenance;
 
 use super::{Home, Owner, SavedFolder};
 
@@ -36,6 +37,13 @@ pub(crate) struct Portion {
 }
 
 impl Portion {
+    pub(crate) fn provenance(all: &[Self]) -> Provenance {
+        Provenance {
+            unadopted: all.iter().flat_map(Self::at_stake).collect(),
+            knows_of_others: all.iter().any(|it| !it.runs.is_empty() || !it.deleted.is_empty()),
+        }
+    }
+
     /// The runs that would be lost with its folders, for all that this machine knows.
     pub(crate) fn at_stake(&self) -> impl Iterator<Item = RunId> {
         self.runs.keys().chain(&self.unreadable).copied().filter(|run| !self.deleted.contains(run))

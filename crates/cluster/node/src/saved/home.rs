@@ -1,5 +1,6 @@
 //! The folder of the agent's own cluster.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -97,6 +98,11 @@ impl Home {
 
     pub(super) fn folders(&self) -> io::Result<Vec<SavedFolder>> {
         SavedFolder::all_on(&*self.volume)
+    }
+
+    /// It lists none of their files.
+    pub(crate) fn other_suffixes(&self) -> io::Result<BTreeSet<String>> {
+        Ok(self.volume.suffixes()?.into_iter().filter(|it| *it != self.suffix).collect())
     }
 
     pub(super) fn other_folders(&self) -> io::Result<impl Iterator<Item = SavedFolder>> {

@@ -227,6 +227,29 @@ fn a_read_that_fails_does_not_pass_for_an_empty_catalog_or_a_finished_adoption()
 }
 
 #[test]
+fn a_change_of_store_leaves_no_folder_behind_though_another_has_the_same_files() {
+    for has_deleted_it in [false, true] {
+        let (data, store) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        keep_piece(&home(data.path(), THERE), 1);
+        let own = home(data.path(), HERE);
+        if has_deleted_it {
+            keep_deletions(&own, &[1])
+        } else {
+            keep_piece(&own, 1)
+        }
+        let url = format!("file://{}", store.path().display());
+        for (suffix, is_all) in [(String::new(), false), (format!("-{HERE}"), true)] {
+            std::fs::rename(
+                data.path().join(format!("saved{suffix}")),
+                store.path().join(format!("a:1{suffix}")),
+            )
+            .unwrap();
+            assert_eq!(open_volume(data.path(), Some(&url), &"a:1".into()).is_ok(), is_all);
+        }
+    }
+}
+
+#[test]
 fn a_label_that_vanishes_is_made_again() {
     let data = tempfile::tempdir().unwrap();
     let own = home(data.path(), HERE);

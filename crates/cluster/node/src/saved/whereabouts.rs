@@ -1,15 +1,16 @@
 //! Keeps a change of `--store` from leaving runs behind. The cluster would deny them, and `drain` would give them up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use tidewarp_catalog::{Catalog, files};
+use tidewarp_catalog::{Catalog, Item, files};
 use tidewarp_checkpoint::{Address, Storage, run_of};
 
-use super::{AgentInBucket, DataFolder, Volume};
+use super::marks::Marks;
+use super::{AgentInBucket, DataFolder, Owner, Volume};
 use crate::{Bucket, RealDisk};
 
 /// In the data folder. It has the URL of the store, if the agent last had one.
@@ -35,11 +36,12 @@ pub(crate) fn open_volume(
         return Ok(volume);
     }
     let check = || {
-        let old = open(former.as_deref())?;
-        let left = files_of_runs(&*old)?;
-        let lacking = if left.is_empty() { 0 } else { left.difference(&files_of_runs(&*volume)?).count() };
+        let old = Stock::of(&*open(former.as_deref())?)?;
+        let is_blank = old.files.is_empty() && old.catalogs.values().all(Catalog::is_empty);
+        let new = if is_blank { Stock::default() } else { Stock::of(&*volume)? };
+        let lacking = old.files.difference(&new.files).count();
         ensure!(lacking == 0, "{lacking} files of runs would be left behind");
-        let outdated = outdated_runs(&*volume, &*old)?;
+        let outdated = new.outdated_by(&old);
         ensure!(
             outdated == 0,
             "{outdated} runs would go back to what they were before a deletion or another change"
@@ -62,25 +64,39 @@ pub(crate) fn open_volume(
     Ok(volume)
 }
 
-fn files_of_runs(volume: &dyn Volume) -> anyhow::Result<BTreeSet<String>> {
-    let mut names = BTreeSet::new();
-    for suffix in volume.suffixes()? {
-        names.extend(volume.open(&suffix).list()?.into_iter().filter(|name| run_of(name).is_some()));
-    }
-    Ok(names)
+/// What a volume's folders have, by their clusters. An adoption leaves files of the same names in two folders.
+#[derive(Default)]
+struct Stock {
+    files: BTreeSet<(Owner, String)>,
+    catalogs: BTreeMap<Owner, Catalog>,
 }
 
-/// How many of the runs on a volume the other knows better, as when the files were copied and not moved.
-fn outdated_runs(volume: &dyn Volume, other: &dyn Volume) -> anyhow::Result<usize> {
-    let (others, mut count) = (other.suffixes()?, 0);
-    for suffix in volume.suffixes()?.iter().filter(|it| others.contains(it)) {
-        let theirs = files::read(&*other.open(suffix))?.catalog;
-        if !theirs.is_empty() {
-            let own = files::read(&*volume.open(suffix))?.catalog;
-            let merged = Catalog::from_iter(own.items().chain(theirs.items()).cloned());
-            count +=
-                own.items().filter(|&it| it.entry().is_some() && merged.get(it.run()) != Some(it)).count();
+impl Stock {
+    fn of(volume: &dyn Volume) -> anyhow::Result<Self> {
+        let mut stock = Self::default();
+        for suffix in volume.suffixes()? {
+            let folder = volume.open(&suffix);
+            let names = folder.list()?;
+            let owner = Marks::read(&names).map(|it| it.cluster);
+            stock.files.extend(names.into_iter().filter(|it| run_of(it).is_some()).map(|it| (owner, it)));
+            let catalog = stock.catalogs.entry(owner).or_default();
+            files::read(&*folder)?.catalog.items().for_each(|item| _ = catalog.merge(item));
         }
+        Ok(stock)
     }
-    Ok(count)
+
+    /// How many of its runs the other knows better, as when the files were copied and not moved.
+    fn outdated_by(&self, other: &Self) -> usize {
+        let with_files = BTreeSet::from_iter(self.files.iter().filter_map(|(_, name)| run_of(name)));
+        let count = |(owner, theirs): (&Owner, &Catalog)| {
+            let is_outdated = |item: &&Item| match self.catalogs.get(owner).and_then(|it| it.get(item.run()))
+            {
+                Some(own) => own.entry().is_some() && own.merge(item) != *own,
+                // It could be adopted once more.
+                None => item.tombstone().is_some() && with_files.contains(&item.run()),
+            };
+            theirs.items().filter(is_outdated).count()
+        };
+        other.catalogs.iter().map(count).sum()
+    }
 }

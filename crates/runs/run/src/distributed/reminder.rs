@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use futures_util::future::select_ok;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewarp_checkpoint::RunId;
 use tidewarp_client::{Error, Run};
@@ -26,14 +27,18 @@ pub enum Reminder<'a> {
     Cancel { reason: &'a str },
 }
 
-/// Tells the runs' cluster, if they had one, that they are still wanted. The folder needs no cluster, so a failure is only a warning.
-pub fn remind(engine: &Engine, access: &Access, runs: &[RunId], reminder: Reminder) {
-    let (Engine::Cluster { urls, known, credentials, .. }, [_, ..]) = (engine, runs) else { return };
+/// Tells the runs' cluster, if they had one, that they are still wanted, and says whether it has shown that it has any of them.
+/// The folder needs no cluster, so a failure is only a warning.
+pub fn remind(engine: &Engine, access: &Access, runs: &[RunId], reminder: Reminder) -> bool {
+    let (Engine::Cluster { urls, known, credentials, .. }, [_, ..]) = (engine, runs) else { return false };
     let errand = async {
-        let credentials = access.credentials(Some(credentials))?;
-        let urls = [&access.cluster[..], urls].concat();
+        let (urls, credentials) =
+            ([&access.cluster[..], urls].concat(), access.credentials(Some(credentials))?);
         let agents = &access.recorded_agents(&urls, known.as_ref(), &credentials)?;
-        timeout(TIME_TO_BE_FOUND, agents.agent()).await.ok().context("no agent answers")??;
+        // If the runs have moved to another cluster, that answers long before it is believed.
+        let named = access.cluster_agents(&urls, &credentials)?;
+        let search = select_ok([agents, &named].map(|it| Box::pin(it.agent())));
+        timeout(TIME_TO_BE_FOUND, search).await.ok().context("no agent answers")??;
         let remind = |id| async move {
             let run = Run { agents: agents.clone(), id };
             let command = async {
@@ -43,19 +48,23 @@ pub fn remind(engine: &Engine, access: &Access, runs: &[RunId], reminder: Remind
                 }
             };
             match timeout(TIME_TO_ANSWER, command).await.ok().context("its answer is late")? {
-                Err(error) if !matches!(error, Error::NotFound(_)) && !run.is_deleted_by(&error) => {
-                    Err(error.into())
-                }
+                Ok(()) => Ok(true),
                 // There is nothing left to keep.
-                _ => Ok(()),
+                Err(error) if run.is_deleted_by(&error) => Ok(true),
+                Err(Error::NotFound(_)) => Ok(false),
+                Err(error) => Err(anyhow::Error::from(error)),
             }
         };
-        stream::iter(runs.iter().copied()).map(Ok).try_for_each_concurrent(MOST_AT_ONCE, remind).await
+        let answers = stream::iter(runs.iter().copied()).map(remind).buffer_unordered(MOST_AT_ONCE);
+        let is_known = answers.try_collect::<Vec<_>>().await?.contains(&true);
+        ensure!(is_known || access.cluster.is_empty(), "the one that --cluster names has never had them");
+        Ok(is_known)
     };
-    if let Err(error) = block_on(errand) {
+    block_on(errand).unwrap_or_else(|error| {
         note(format_args!(
             "warning: the cluster may not have been told that these results are still wanted ({error:#}). \
              The folder has them all, but `adopt` may delete the cluster's copy"
         ));
-    }
+        false
+    })
 }
