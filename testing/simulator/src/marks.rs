@@ -129,6 +129,8 @@ pub enum Mark {
     CancelConfirmed,
     LateCommandRefused,
     LateDeletionRefused,
+    /// A late copy of a resumption whose settings had taken effect.
+    LateRepeatConfirmed,
     /// A cancel of a run that was not yet listed has been confirmed.
     CalledOff,
     /// No copy in reach had those, and the record was begun anew.

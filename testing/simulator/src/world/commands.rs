@@ -98,6 +98,12 @@ impl Commands {
         ticket_of(command).is_some_and(|it| self.given[&it].first_arrival.is_some())
     }
 
+    /// Whether it names settings, and had been acknowledged before.
+    pub fn has_changed_settings(&self, command: &Command) -> bool {
+        let given = ticket_of(command).map(|it| &self.given[&it]);
+        given.is_some_and(|it| it.acknowledged.is_some() && it.patch().is_some_and(|it| !it.is_empty()))
+    }
+
     pub fn has_open_resumption(&self, run: RunId) -> bool {
         self.of(run).any(|it| it.wish != Wish::Cancel && it.was_about_after(self.now))
     }

@@ -80,7 +80,11 @@ impl World<'_> {
             (command @ Command::Cancel { run, .. }, Ok(())) if !self.deletions.recorded.contains(&run) => {
                 self.check_acknowledgement(&command)
             }
-            (command, Ok(())) => self.note_acknowledged(&command),
+            (command, Ok(())) => {
+                let is_repeat = self.checker.commands.has_changed_settings(&command);
+                self.mark_times(Mark::LateRepeatConfirmed, is_repeat.into());
+                self.note_acknowledged(&command)
+            }
             (Command::Submit { .. }, Err(Refusal::Stopped(_))) => self.mark(Mark::LateCommandRefused),
             (command @ (Command::Cancel { .. } | Command::Resume { .. }), Err(Refusal::Overtaken(_))) => {
                 self.check_overtaken(&command);

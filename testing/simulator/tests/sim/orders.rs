@@ -9,11 +9,15 @@ use crate::wire::finish_after;
 #[test]
 fn a_late_copy_of_a_command_undoes_no_later_one() {
     let step = |fault| (fault, 0, 1500, 10_000);
-    for last in [&[Fault::Resume][..], &[Fault::Resume, Fault::Cancel]] {
+    // The resumption has settings, so its repeat is told that it took effect, and the run stays cancelled.
+    for (last, answer) in [
+        (&[Fault::Resume][..], Mark::LateCommandRefused),
+        (&[Fault::Resume, Fault::Cancel], Mark::LateRepeatConfirmed),
+    ] {
         let blows = Vec::from_iter(
             [Fault::Cancel].iter().chain(last).chain(&[Fault::LateCommand; 6]).copied().map(step),
         );
-        assert!(finish_after(1, 3, &blows, |_| ()).marks.contains_key(&Mark::LateCommandRefused));
+        assert!(finish_after(1, 3, &blows, |_| ()).marks.contains_key(&answer));
     }
 }
 

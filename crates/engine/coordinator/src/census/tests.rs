@@ -380,7 +380,9 @@ fn what_a_refused_submission_left_can_be_deleted_once_every_host_is_heard() {
     let delete = |census, run| {
         let mut coordinator = in_office(Record { census, ..record_with(&[]) });
         coordinator.hear_disk("b", &[], holdings(std::slice::from_ref(&left)));
-        coordinator.delete(run).map(|()| coordinator.record.runs.is_deleted(run))
+        coordinator
+            .delete(run, coordinator.record.runs.decisions(run).ticket(0))
+            .map(|()| coordinator.record.runs.is_deleted(run))
     };
     assert_eq!(delete(Census::Complete, left.run()), Ok(true));
     assert_eq!(delete(Census::Complete, RunId(1)), Err(Refusal::UnknownRun(RunId(1))));
