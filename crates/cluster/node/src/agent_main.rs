@@ -16,7 +16,7 @@ use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_checkpoint::{ClusterId, PieceStore};
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
-use tidewarp_messages::{AgentConfig, Provenance};
+use tidewarp_messages::AgentConfig;
 use tidewarp_model::hash::mix;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
