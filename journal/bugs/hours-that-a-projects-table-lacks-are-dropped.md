@@ -10,4 +10,4 @@
 
 **The test.** `each_class_keeps_the_hours_that_a_table_lacks_and_loses_those_that_it_sets_to_zero`, and `a_list_of_trips_lacks_only_a_long_time_in_which_the_study_has_many`.
 
-**The cost.** None. A zero for one class in an hour still makes that hour count for all of the table's classes.
+**The cost.** None.

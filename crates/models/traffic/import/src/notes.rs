@@ -41,8 +41,8 @@ pub struct Notes {
 #[derive(Debug, Default)]
 pub struct Zeros {
     pub classes: Vec<Class>,
-    /// The times in all or part of which some class has none. `None` for one whose hours are not known.
-    pub periods: Vec<Option<Period>>,
+    /// The name of a class, and a time in all or part of which it has none. `None` stands for any.
+    pub periods: Vec<(Option<String>, Option<Period>)>,
     /// Whether its rows are trips or moments, so that a time with no row may simply have no trips.
     pub are_left_out: bool,
 }

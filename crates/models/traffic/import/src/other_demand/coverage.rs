@@ -27,10 +27,10 @@ impl Coverage {
             table.is_a_list && (to - from < LEAST_GAP_MS || before(to) - before(from) <= MOST_TRIPS_BY_CHANCE)
         };
         let of_class = |&class: &ClassId| {
-            // A list names no class at a time when it has no trips of it, and a class of zeros has no times of its own.
-            let takes_all = table.is_a_list || periods.iter().all(|it| it.0 != class);
-            let own = periods.iter().filter(|it| takes_all || it.0 == class).map(|it| it.1);
-            let empty = table.empty_periods.iter().map(|period| period.unwrap_or(all));
+            // A list names no class at a time when it has no trips of it.
+            let own = periods.iter().filter(|it| table.is_a_list || it.0 == class).map(|it| it.1);
+            let empty = table.empty_periods.iter().filter(|it| it.0.is_none_or(|own| own == class));
+            let empty = empty.map(|it| it.1.unwrap_or(all));
             let mut spans = Vec::from_iter(own.chain(empty).map(|it| [it.start, it.start + it.length]));
             spans.sort_unstable();
             spans.dedup_by(|next, so_far| {

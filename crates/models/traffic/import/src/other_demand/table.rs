@@ -30,8 +30,8 @@ pub struct Table {
     pub volumes: Vec<Volume>,
     /// With those that it names and gives no trips.
     pub classes: Vec<ClassId>,
-    /// The times in all or part of which it gives some class no trips. `None` for one whose hours are not known.
-    pub empty_periods: Vec<Option<Period>>,
+    /// A class, and a time in all or part of which it has no trips. `None` stands for any.
+    pub empty_periods: Vec<(Option<ClassId>, Option<Period>)>,
     /// Whether its rows are trips or moments.
     pub is_a_list: bool,
     pub reading: Vec<String>,
@@ -84,6 +84,15 @@ impl Setting {
             .extend((0..).zip(&known).filter(|(_, class)| is_emptied(class)).map(|(id, _): (ClassId, _)| id));
         classes.sort_unstable();
         classes.dedup();
+        // A zero for a class that the study lacks ends nothing. Its only class may go by another name.
+        let in_study = |(name, period): (Option<String>, _)| match name.filter(|_| known.len() > 1) {
+            Some(name) => Some((
+                Some(known.iter().position(|it| it.name.eq_ignore_ascii_case(&name))? as ClassId),
+                period,
+            )),
+            None => Some((None, period)),
+        };
+        let empty_periods = zeros.periods.into_iter().filter_map(in_study).collect();
 
         let mut reading = std::mem::take(&mut notes.reading.lines);
         reading.extend(terms.files.iter().filter_map(|file| {
@@ -98,7 +107,7 @@ impl Setting {
             place,
             volumes,
             classes,
-            empty_periods: zeros.periods,
+            empty_periods,
             is_a_list: zeros.are_left_out,
             reading,
             warnings: doubts.chain(unused).collect(),

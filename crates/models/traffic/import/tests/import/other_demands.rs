@@ -276,14 +276,11 @@ fn each_class_keeps_the_hours_that_a_table_lacks_and_loses_those_that_it_sets_to
         format!("o,d,class,period,trips\n{}", String::from_iter(rows))
     };
     for seed in 0..40 {
-        // A row is left out, is 0, or is as it was. Nobody's is left out in an hour in which the other class has a 0.
+        // A row is left out, is 0, or is as it was.
         let mut own = Vec::from_iter(
             (0..8).map(|at| [None, Some(0), Some(40), Some(40)][mix(8 * seed + at) as usize % 4]),
         );
         (own[0], own[7]) = (Some(40), Some(40));
-        for at in 0..8 {
-            own[at] = own[at].or((own[(at + 4) % 8] == Some(0)).then_some(40));
-        }
         let import =
             star().with("demand.csv", written(&[Some(40); 8])).with("own.csv", written(&own)).import(&[]);
         let ended = 40 * own.iter().filter(|&&it| it == Some(0)).count() as u32;
@@ -342,4 +339,28 @@ fn a_profile_that_empties_an_hour_moves_its_trips() {
             "{heading}"
         );
     }
+}
+
+#[test]
+fn a_zero_ends_one_class_in_one_hour_in_every_form_of_table() {
+    for rows in [
+        "class,07:00-08:00,08:00-09:00\n1,2,car,90,80\n1,2,truck,20,{}",
+        "period,car,truck\n1,2,07:00-08:00,90,20\n1,2,08:00-09:00,80,{}",
+        "class,start,end,trips\n1,2,car,07:00,09:00,170\n1,2,truck,07:00,08:00,20\n1,2,truck,08:00,09:00,{}",
+    ] {
+        let with = |trucks| format!("o,d,{}\n", rows.replace("{}", trucks));
+        let import = star().with("demand.csv", with("10")).with("own.csv", with("0")).import(&[]);
+        assert_eq!(totals(&import.other_demand("own.csv", None).unwrap()), [10, 0], "{rows}");
+    }
+    let list = |late| {
+        format!(
+            "[[table]]\nfile = 'a.csv'\nperiod = '07:00-08:00'\n[[table]]\nfile = '{late}'\nperiod = '08:00-09:00'\n"
+        )
+    };
+    let files = [("a.csv", 20), ("b.csv", 10), ("c.csv", 0)];
+    let files = files
+        .iter()
+        .fold(star(), |files, (name, trucks)| files.with(name, format!("o,d,car,truck\n1,2,90,{trucks}\n")));
+    let import = files.with("demand.toml", list("b.csv")).with("own.toml", list("c.csv")).import(&[]);
+    assert_eq!(totals(&import.other_demand("own.toml", None).unwrap()), [10, 0]);
 }

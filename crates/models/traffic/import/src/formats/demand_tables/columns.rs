@@ -35,6 +35,8 @@ const KEYS: [&str; 11] = [
 /// What a table's own columns say of each row.
 #[derive(Default)]
 pub struct Says {
+    /// In a project's table, each class and time that has only zeros. `None` stands for the table's own.
+    pub zeros: Vec<[Option<String>; 2]>,
     pub when: bool,
     pub class: bool,
     /// The names that `--modes` may have.

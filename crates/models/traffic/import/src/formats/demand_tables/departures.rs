@@ -312,7 +312,7 @@ impl<'a> Departures<'a> {
                 .reading
                 .zeros
                 .periods
-                .extend(self.file.empties_a_part(self.options).then_some(Some(period)));
+                .extend(self.file.empties_a_part(self.options).then_some((None, Some(period))));
             profiles[*number as usize] = trips.add_profile(departures);
         }
         Ok(profiles)

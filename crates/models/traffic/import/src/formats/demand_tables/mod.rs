@@ -298,7 +298,7 @@ fn add(
         .map_or(file.modes.name_for_cars(), String::as_str);
     let class = file.class_named(class_name, trips, &Place::whole(&file.path))?;
     trips.set_class(class);
-    let mut says = Says::default();
+    let (mut says, earlier_zeros) = (Says::default(), notes.reading.zeros.periods.len());
     match plain_name(&file.path).rsplit('.').next() {
         _ if file.is_omx() => omx::read(file, options, trips, notes)?,
         Some("tntp") => tntp::read_trips(&file.path, trips, notes)?,
@@ -322,15 +322,25 @@ fn add(
         says.reading.iter().flat_map(|it| it.columns.iter().chain(it.labels.iter().flat_map(|it| &it.1)));
     let empty = entries.filter(|it| it.total.unwrap_or(0.0) == 0.0).filter_map(|it| it.role.vehicles());
     let zeros = &mut notes.reading.zeros;
-    for Vehicles { class, period, .. } in empty.filter(|it| it.total_of.is_empty()) {
+    for Vehicles { class, .. } in empty.filter(|it| it.total_of.is_empty()) {
         zeros.classes.extend(class.as_ref().and_then(|name| file.modes.class(name).ok()));
-        zeros.periods.extend(period.as_ref().map(|name| file.hours_of(name)));
     }
-    zeros.periods.extend((file.empties_a_part(options) && trips.has_untimed_cells()).then_some(Some(period)));
+    zeros
+        .periods
+        .extend((file.empties_a_part(options) && trips.has_untimed_cells()).then_some((None, Some(period))));
     if trips.tables_total() * file.scale.unwrap_or(1.0) == 0.0 {
         zeros.classes.extend(file.modes.class(class_name).ok().filter(|_| !says.class));
-        zeros.periods.push((!says.when).then_some(period));
+        let is_untold = says.zeros.is_empty() || file.scale == Some(0.0);
+        zeros.periods.extend(is_untold.then_some((None, (!says.when).then_some(period))));
     }
+    let full_name = |name: &str| file.modes.class(name).map_or(name.into(), |class| class.name);
+    for (class, _) in zeros.periods[earlier_zeros..].iter_mut().filter(|_| !says.class) {
+        *class = Some(full_name(class_name));
+    }
+    zeros.periods.extend(says.zeros.iter().map(|[class, time]| {
+        let hours = time.as_ref().map_or(Some(period), |time| file.hours_of(time));
+        (Some(full_name(class.as_deref().unwrap_or(class_name))), hours)
+    }));
     let total = (trips.tables_total() * 100.0).round() / 100.0;
     notes.reading.lines.extend(match &says.reading {
         Some(reading) => reading.in_words(&name),

@@ -72,6 +72,14 @@ impl Survey<'_> {
             used.extend(time);
             groups.push((class.or(trips.group().class), time, persons.unwrap_or(1.0)));
         }
+        for ((time, names), _) in self.stated.iter().filter(|(_, has_trips)| !**has_trips) {
+            let entries = order.iter().filter_map(|&axis| self.entry(axis, *names.get(axis)?));
+            let roles = entries.map(|entry| entry.role.vehicles().filter(|it| it.total_of.is_empty()));
+            let Some(roles) = roles.collect::<Option<Vec<_>>>() else { continue };
+            let stated = Vec::from_iter(roles.iter().filter_map(|role| role.class.clone()));
+            let named = roles.iter().find_map(|role| role.period.clone());
+            says.zeros.push([self.class_of(&stated).cloned(), named.or(time.clone())]);
+        }
         let rates = self.rates(table)?;
         says.when = !used.is_empty();
         let is_driven = |kind: u32| groups[kind as usize].0.is_some();

@@ -51,6 +51,8 @@ pub struct Survey<'a> {
     pub lists_trips: bool,
     /// Whether a column of trips has a figure other than 1.
     has_volumes: bool,
+    /// For a project's table: by a time as it is written and the other labels, with the column last, whether any row has trips.
+    stated: FxHashMap<(Option<String>, Vec<u32>), bool>,
     pub figures: Figures,
 }
 
@@ -175,6 +177,7 @@ impl<'a> Survey<'a> {
             counted,
             lists_trips,
             has_volumes: false,
+            stated: FxHashMap::default(),
             figures: Figures::default(),
         })
     }
@@ -198,8 +201,6 @@ impl<'a> Survey<'a> {
             // Its other columns only describe the trips.
             Vec::from_iter(table.unread_columns()).into_iter().for_each(|at| _ = table.take(at));
         }
-        // For a project's table: by a time as it is written, the other labels and the column, whether any row has trips.
-        let mut times = FxHashMap::<(String, Vec<u32>, usize), bool>::default();
         table.each_row(|row| {
             let [origin, destination] = ends.map(|(end, names_nodes)| {
                 let id = row.required_id(end)?;
@@ -255,15 +256,13 @@ impl<'a> Survey<'a> {
                     _ => axis.label(row),
                 };
             }
-            if let Some(time) = row.id(self.departures.column).filter(|_| self.options.are_inherited) {
-                let time = row.text(self.departures.end).map_or(time.into(), |end| format!("{time}-{end}"));
-                let labels =
-                    self.axes.iter().zip(&names).filter(|(axis, _)| !matches!(axis.subject, Subject::Time));
-                let labels = Vec::from_iter(labels.map(|(_, &label)| label));
-                for at in sure.iter().map(|it| it.at) {
-                    *times.entry((time.clone(), labels.clone(), at)).or_default() |=
-                        own.iter().any(|it| it.0 == at as u32);
-                }
+            for at in sure.iter().map(|it| it.at as u32).filter(|_| self.options.are_inherited) {
+                let (start, end) = (row.id(self.departures.column), row.text(self.departures.end));
+                let time = start.map(|start| end.map_or(start.into(), |end| format!("{start}-{end}")));
+                let label =
+                    |(axis, &name): (&Axis, _)| if axis.subject == Subject::Time { NO_LABEL } else { name };
+                let labels = self.axes.iter().zip(&names).map(label).chain([at]).collect();
+                *self.stated.entry((time, labels)).or_default() |= own.iter().any(|it| it.0 == at);
             }
             for &(column, figure) in &own {
                 names[self.axes.len()] = column;
@@ -272,9 +271,7 @@ impl<'a> Survey<'a> {
             Ok(())
         })?;
         table.check_total_rows(&Vec::from_iter(sure.iter().map(|volume| volume.at)))?;
-        let (zeros, empty) = (&mut notes.reading.zeros, times.iter().filter(|(_, has_trips)| !**has_trips));
-        zeros.periods.extend(empty.map(|((time, ..), _)| self.file.hours_of(time)));
-        zeros.are_left_out |= self.lists_trips || self.departures.key == "depart";
+        notes.reading.zeros.are_left_out |= self.lists_trips || self.departures.key == "depart";
         notes.reading.copies = notes.reading.copies.max(self.expansion.copies());
         for volume in self.volumes.iter().filter(|volume| volume.is_tentative && leads[volume.at] < 0) {
             let entry = &mut self.columns[volume.at];
