@@ -35,6 +35,6 @@ Both wrong figures are in folders of release 0.7, which the method of their runs
 
 An opening year for each project would be a new column, and one order of ratios for different periods. So a project that is not built by the opening is refused. Going by its first capital alone would pass a design in 2028 for a road of 2040, and refusing all later capital would refuse every resurfacing.
 
-A life that ends early is another matter, since a programme of signals and bridges is an ordinary file. Its benefits stop then, and nothing is refused.
+A life that ends early is another matter, since a programme of signals and bridges is an ordinary file. Its benefits stop then, and nothing is refused. At first any life kept a project open, and a tester doubled a ratio by adding a repair of a thousandth.
 
 TAG's rule on residual values is from working knowledge, like the rest. One flat rate under TAG gets only a warning, since no rate is built in to take its place.

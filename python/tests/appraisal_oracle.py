@@ -102,8 +102,9 @@ def in_service(rows, first, year):
     with_life = sum(capital for when, capital, _, life in rows if life and when <= first)
     if sum(capital for when, capital, _, life in rows if not life and when <= year) >= with_life / 2:
         return 1
-    ends = [max(when, first) + life for when, capital, _, life in rows if life and capital and when <= year]
-    return min(1, max(0, max(ends) - year))
+    ends = [(max(when, first) + life, capital) for when, capital, _, life in rows if life and when <= year]
+    # Lives are drawn in halves of a year.
+    return sum(sum(capital for end, capital in ends if end >= year + half) >= with_life / 4 for half in [0.5, 1]) / 2
 
 
 def appraise(terms, project):

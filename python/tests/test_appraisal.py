@@ -304,10 +304,15 @@ def test_a_gas_is_not_priced_beside_the_total_that_includes_it(office):
 
 def test_benefits_end_with_a_projects_life_unless_it_is_renewed(office):
     built = [(BRIDGE, 2028, 1e5, "", ""), (BRIDGE, 2029, 3e6, 9000, 10), (BRIDGE, 2031, 1e5, "", "")]
-    for name, renewal, last in [("once", [], 2039), ("twice", [(BRIDGE, 2040, 4e6, "", 10)], 2049), ("lasting", [(BRIDGE, 2039, 4e6, "", "")], 2054)]:
+    for name, renewal, last in [("once", [], 2039), ("repaired", [(BRIDGE, 2039, 1e5, "", 30)], 2039), ("twice", [(BRIDGE, 2040, 4e6, "", 10)], 2049), ("lasting", [(BRIDGE, 2039, 4e6, "", "")], 2054)]:
         write_csv("costs.csv", "project,year,capital,maintenance,life_years", built + renewal)
         years = tidewarp.appraise("appraisal.toml", out=name).by_year().query("project == @BRIDGE").groupby("item").year
         assert [list(years.get_group(it)) for it in ["time", "maintenance"]] == [list(range(2030, last + 1))] * 2
+
+
+def test_a_road_that_others_have_built_may_be_resurfaced(office):
+    write_csv("costs.csv", "project,year,capital,maintenance,life_years", [(BRIDGE, 2029, 0, 2e4, 15), (BRIDGE, 2045, 3e5, "", 15)])
+    assert tidewarp.appraise("appraisal.toml", out="out").projects().bcr[0] > 0
 
 
 def test_the_list_has_what_the_runs_warned_of(town):

@@ -142,15 +142,14 @@ impl Ledger {
                 "Its costs after {last_year}, the last year of the appraisal, are not counted."
             ));
         }
-        let has_lives = |year| costs.iter().filter_map(move |it| it.years_left(year, opening_year));
         if let Some(year) = settings.years().find(|&year| service.in_year(year) < 1.0) {
             remarks.push(format!(
                 "Its life is over by the end of {}, so it has no benefits or maintenance after that until it is renewed.",
                 if service.in_year(year) > 0.0 { year } else { year - 1 }
             ));
-        } else if has_lives(last_year).reduce(f64::max).is_some_and(|left| left < 1.0) {
+        } else if let Some(year) = settings.years().find(|&year| service.is_worn_in(year)) {
             remarks.push(format!(
-                "Every life that it gives ends before {last_year}, but its capital with no life is taken to last."
+                "In {year} most of its capital with a life has outlived that. The rest is taken to keep it open, with no renewal."
             ));
         }
         let is_lone =

@@ -12,6 +12,9 @@ use crate::series::Year;
 /// In the year after the opening, a project may still pay this share of what it has cost. More is for work that is unfinished.
 const LAST_PAYMENTS: f64 = 0.25;
 
+/// A renewal may be paid for so long before the life that it follows has ended.
+const RENEWAL_YEARS: Year = 3;
+
 const UNKNOWN_FIX: &str = "write the capital, or 0 if there is none. If the project has not been costed, delete all its rows, \
                            and it gets benefits but no ratio";
 
@@ -106,11 +109,17 @@ fn check_built(name: &str, costs: &[Cost], opening_year: Year) -> Result<(), Inp
     let (by_opening, mut later): (Vec<_>, Vec<_>) = costs.iter().partition(|it| it.year <= opening_year);
     later.sort_by_key(|it| it.year);
     let built = by_opening.iter().map(|it| it.capital).sum::<f64>();
+    // Somebody else has paid for it.
+    if built == 0.0
+        && by_opening.iter().any(|it| it.life_years.is_some() || it.maintenance.unwrap_or(0.0) != 0.0)
+    {
+        return Ok(());
+    }
     for rows in later.chunk_by(|one, next| one.year == next.year) {
         let (year, capital) = (rows[0].year, rows.iter().map(|it| it.capital).sum::<f64>());
         let most = if year == opening_year + 1 { LAST_PAYMENTS * built } else { built };
-        // A renewal may be paid for in the last year of the life that it follows.
-        let is_renewal = by_opening.iter().any(|it| it.years_left(year + 1, opening_year) == Some(0.0));
+        let is_renewal =
+            by_opening.iter().any(|it| it.years_left(year + RENEWAL_YEARS, opening_year) == Some(0.0));
         if by_opening.is_empty() || capital > most && !is_renewal {
             return Err(rows[0].place.clone().error(
                 format!(

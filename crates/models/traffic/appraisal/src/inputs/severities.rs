@@ -9,6 +9,10 @@ use super::crashes::Risk;
 
 /// The letters of the scale of injuries that American police use.
 const KABCO: &str = "kabco";
+/// Short names for the killed together with some of the injured, and names for the killed alone.
+const WITH_THE_KILLED: [&str; 6] = ["ksi", "fsi", "fi", "f+i", "f&i", "f+si"];
+const KILLED: [&str; 8] =
+    ["fatal", "fatality", "fatalities", "fatal crash", "fatal crashes", "killed", "death", "k"];
 /// Published rates are rounded, so a sum may be off by this share.
 const ROUNDING_SHARE: f64 = 0.03;
 /// A subtotal's cost may differ from the mean of its parts' by this share.
@@ -40,10 +44,15 @@ fn parts_of(severity: &str) -> Vec<String> {
     if severity.len() > 1 && KABCO.contains(severity) {
         return severity.chars().map(String::from).collect();
     }
+    if WITH_THE_KILLED.contains(&&*severity.replace(' ', "")) {
+        return KILLED.map(String::from).into();
+    }
     let joined = [" and ", " or ", " plus ", "_and_"]
         .iter()
         .fold(severity.into(), |name: String, word| name.replace(word, "+"));
-    joined.split(['+', '&', '/', ',']).map(|part| part.trim().into()).collect()
+    // A comma by itself begins a remark, as in `injury, severity unknown`.
+    let is_a_list = joined.contains(['+', '&', '/']);
+    joined.split(['+', '&', '/', ',']).filter(|_| is_a_list).map(|part| part.trim().into()).collect()
 }
 
 /// `parts` rise in cost. A severity of its own may have their rate by chance, but then hardly a cost among theirs.
@@ -83,6 +92,14 @@ mod tests {
         ] {
             assert_eq!(totals_among(&[&scale[..], &[total]].concat()), [total.0]);
         }
+    }
+
+    #[test]
+    fn a_short_name_includes_the_killed_though_its_other_part_has_no_row() {
+        for name in ["ksi", "f + i", "fatal, serious and slight"] {
+            assert_eq!(totals_among(&[("fatal", 0.01, 2e6), (name, 0.1, 5e5), ("damage", 0.6, 3e3)]), [name]);
+        }
+        assert!(totals_among(&[("injury", 0.5, 2e5), ("injury, severity unknown", 0.1, 1e5)]).is_empty());
     }
 
     #[test]
