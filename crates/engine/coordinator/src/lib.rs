@@ -507,11 +507,11 @@ impl Coordinator {
             let short_since = self.earlier_shortages.remove(&entry.saved);
             self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
         }
-        // The queue goes by a run's settings, so one that only its manifests tell of first has an epoch to read them.
-        let (unread, queued): (Vec<_>, Vec<_>) = queued
-            .into_iter()
-            .partition(|it| it.settings().is_none() && !self.queue.at_end.contains(&it.run()));
+        let is_unread = |it: &&Entry| it.settings().is_none() && !self.queue.at_end.contains(&it.run());
+        let mut unread = Vec::from_iter(queued.iter().filter(is_unread).cloned());
         let served = self.queue.serve(now, queued, &mut self.record, &Pool::of(&self.roster));
+        // The queue goes by a run's settings, so one that only its manifests tell of has an epoch to read them, even out of its turn.
+        unread.retain(|it| self.queue.turn(it.run()) == Turn::Queued);
         for entry in served.into_iter().chain(unread) {
             self.start_run(now, Job::new(now, entry.history, Intent::Continue));
         }

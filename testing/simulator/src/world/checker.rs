@@ -258,6 +258,7 @@ impl World<'_> {
             record.runs.tombstones().iter().all(|it| self.deletions.asked.contains(&it.run)),
             "a run was deleted unasked"
         );
+        self.check_deletions_are_ordered(record);
         self.deletions.recorded.extend(record.runs.tombstones().iter().map(|it| it.run));
         self.check_started_runs(record);
         self.mark_times(Mark::Queued, record.runs.entries().any(Entry::is_queued).into());

@@ -271,7 +271,6 @@ impl World<'_> {
             let is_complete = record.census == Census::Complete && self.has_heard_all(record);
             is_own(it) || (it.acknowledged.is_some() && is_complete && self.disks_harmed_since(it) <= 1)
         };
-        self.check_deletions_are_ordered(record);
         for entry in record.runs.entries() {
             let run = entry.run();
             self.check_none_is_dropped(entry, record);

@@ -68,7 +68,7 @@ impl World<'_> {
         Some((seen.ticket(0), self.checker.commands.now()))
     }
 
-    /// Called as a swap takes effect.
+    /// Called as a swap takes effect, before its deletions count as recorded.
     pub(super) fn check_deletions_are_ordered(&self, record: &Record) {
         for (&run, &read) in &self.deletions.tickets_read {
             let is_new = record.runs.is_deleted(run) && !self.deletions.recorded.contains(&run);

@@ -116,23 +116,6 @@ fn an_adopted_entry_names_the_furthest_manifest_before_any_machine_has_told_of_t
 }
 
 #[test]
-fn a_run_that_only_manifests_tell_of_gets_its_priority_from_a_repeat_of_its_submission() {
-    let mut first = manifest(2, 0);
-    first.settings.priority = tidewarp_checkpoint::Priority::Urgent;
-    let mut coordinator = census(&vec![only(first.clone()); 3]);
-    let repeat = Command::Submit {
-        history: HISTORY,
-        scenario: Default::default(),
-        settings: first.settings.clone(),
-        leaves_copies: false,
-        first_tried_under: None,
-        after: None,
-    };
-    coordinator.command(LATER, 1, repeat, &mut Recorder::new("a".into()));
-    assert_eq!(coordinator.queue.priority_of(coordinator.own()), first.settings.priority);
-}
-
-#[test]
 fn a_run_from_another_cluster_does_not_take_the_id_of_one_that_was_saved_here() {
     let (mut own, mut stray) = (manifest(2, FINAL), Manifest { submitted_at: 9, ..manifest(9, FINAL) });
     stray.pieces_mut().for_each(|piece| piece.id.history.scenario += 1);

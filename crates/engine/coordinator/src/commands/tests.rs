@@ -405,6 +405,7 @@ fn a_deletion_is_refused_if_any_command_has_come_since_its_client_looked() {
         let (held_up, later) = (deletion(&coordinator), command(&coordinator));
         assert_eq!(refusal(&mut coordinator, later), None);
         coordinator.end_job(HISTORY.run);
+        coordinator.requests.clear();
         assert_eq!(refusal(&mut coordinator, held_up.clone()).unwrap().1, Refusal::Overtaken(HISTORY.run));
         for deletion in [deletion(&coordinator), held_up] {
             assert_eq!(refusal(&mut coordinator, deletion), None);
