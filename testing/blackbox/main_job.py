@@ -54,6 +54,9 @@ def play(options):
 
 def judge(run, exit_code):
     summary, told = commands.read_summary(run.results) or {}, answers(run.history.read)
+    # Once every machine has been killed, the run names no GVT until it ends.
+    silent_from = min((it.began for it in run.history.read("record lost")), default=float("inf"))
+    told = [it for it in told if it.answer["published_gvt"] is not None or it.ended < silent_from]
     known = highest_before(told, lambda entry: entry.answer["published_gvt"])
     promises = {
         "both digests are the pinned ones": exit_code == 0 and PINNED.items() <= summary.items(),
