@@ -139,7 +139,7 @@ The authors of this round's fixes named these, from reading.
 
 | what is left | now |
 |---|---|
-| A zero for one class in an hour makes that hour count for all classes of a project's table. Zeros in a period that is given only as a number make the table cover all times | The first has since got a reproducer, whose line covers both |
+| Zeros in a period that is given only as a number make a project's table cover all times of that class | Listed |
 | With elastic demand, trips that a project connects are counted among the induced trips, under a warning | Listed |
 | With `--project-demand`, `measure` leaves a zone empty if trips are added at a node that it shares | A limit, since an empty figure says that it is not known |
 | The calibration's solver [still fits each row](tallying-counts.md#what-stays-by-rows) | Listed |
