@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{Disk, Manifest, Outcome, PieceRef, manifest_name};
+use tidewarp_checkpoint::{Disk, Manifest, Outcome, PieceId, PieceRef, manifest_name};
 
 use super::checker::is_whole;
 use super::machine::{MachineId, machine_at};
 use super::stops::SETTLING;
 use super::{Event, World};
-use crate::Fault;
+use crate::{Fault, Mark};
 
 /// Time to find a copy that has decayed, and then to replace it, or to use up the run's patience if it was the last.
 const LONGEST_BREACH: Duration = Duration::from_secs(180);
@@ -189,6 +189,22 @@ impl World<'_> {
             (self.zones_of(holders.iter().copied()) < self.zones_wanted(manifest))
                 .then(|| format!("{name} was left in too few zones, on {holders:?}"))
         })
+    }
+
+    /// A repair passes over a full disk, but its copy must stay if it is the only far one.
+    pub(super) fn check_distance_without(&self, machine: MachineId, piece: PieceId) {
+        let is_harmless = |it: &Fault| matches!(it, Fault::FullDisk | Fault::PowerCut | Fault::StolenTime);
+        let is_seen = self.story.marks.contains_key(&Mark::DiskRefusedWrite);
+        let Some(manifest) = self.checker.manifests_of(piece.history.run).last() else { return };
+        let others = Vec::from_iter(self.holders_of(piece));
+        assert!(
+            !(is_seen
+                && self.now < self.machines[machine].full_until
+                && self.copies.faults.iter().all(is_harmless))
+                || self.lie_apart(&others, manifest)
+                || !self.lie_apart(&[&others[..], &[machine]].concat(), manifest),
+            "m{machine} freed the only far copy of {piece}"
+        );
     }
 
     /// Without zones, no stretch of the list that is as long as the hosts divided by the copies has two of them.

@@ -118,6 +118,7 @@ impl Run {
             losses,
             has_scenario: has_scenario && !is_void && !self.bad.iter().any(is_scenario),
             has_surplus: has_surplus || has_new_piece,
+            flawed: self.newest_share().filter(|it| self.bad_file_of(it).is_some()).map(|it| it.manifest.id),
             is_unreadable,
         }
     }
@@ -258,7 +259,10 @@ impl Holdings {
                     run.shares.iter().filter(move |it| (Some(it.manifest.id) < saved) == are_replaced);
                 BTreeSet::from_iter(shares.flat_map(|it| &it.files).copied())
             };
-            let lost = &(&(&files_of(true) & &run.bad) - &files_of(false)) - &run.in_doubt;
+            // Nor does anything need what a submission left that was never saved.
+            let left = run.unasked.iter().copied().map(FileId::Piece).filter(|_| saved.is_none());
+            let needless = BTreeSet::from_iter(files_of(true).into_iter().chain(left));
+            let lost = &(&(&needless & &run.bad) - &files_of(false)) - &run.in_doubt;
             if !lost.is_empty() {
                 self.change(id).forget(&lost);
             }

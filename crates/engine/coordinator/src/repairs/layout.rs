@@ -13,6 +13,7 @@ use crate::groups::{Groups, Keepers};
 use crate::placement::SPARE_COPIES;
 use crate::recovery::is_left_unpublished;
 use crate::roster::Roster;
+use crate::spacing::Spacing;
 
 #[derive(Default)]
 pub struct Layout {
@@ -26,6 +27,8 @@ pub struct Layout {
     pub with_surplus: Vec<Address>,
     /// Whether some disk has a restatement that was never recorded, and so cannot be told what to remove.
     has_later_manifest: bool,
+    /// Whether some disk has lost a file that enough others still have. It would go on missing that.
+    lacks_a_spare: bool,
 }
 
 pub struct Plan {
@@ -68,6 +71,7 @@ impl Layout {
             layout.with_spares.extend(has_spares(held, entry).then(|| machine.clone()));
             let may_remove = !heartbeat.is_draining()
                 && matches!(heartbeat.disk_fault, None | Some(DiskFault::Refused(_)));
+            layout.lacks_a_spare |= held.flawed == Some(entry.saved) && heartbeat.can_keep_copies();
             let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
             // A stopped run may yet have to go on from another checkpoint.
             if may_remove && (!is_stopped || manifests().all(|it| it.gvt == entry.gvt)) {
@@ -77,6 +81,18 @@ impl Layout {
                 layout.with_surplus.extend(has_surplus.then(|| machine.clone()));
                 layout.has_later_manifest |= manifests().any(|it| it.id > entry.saved);
             }
+        }
+        // The manifest passes over a full disk, but its copies may be the only ones that lie far from the rest.
+        let can_keep = |it: &Address| roster.heartbeat(it).is_some_and(|it| it.can_keep_copies());
+        if !layout.with_surplus.iter().all(can_keep) {
+            let mut spacing = Spacing::of(roster, entry.demand.copies as usize);
+            spacing.least = spacing.lasting;
+            let widens = |machine| {
+                let mut holders = layout.groups.values().chain([&layout.keepers]);
+                holders.any(|it| spacing.gap(it.iter().chain([machine])) > spacing.gap(it))
+            };
+            layout.with_surplus =
+                layout.with_surplus.iter().filter(|it| can_keep(it) || !widens(*it)).cloned().collect();
         }
         Some(layout).filter(|it| !it.keepers.is_empty())
     }
@@ -90,6 +106,7 @@ impl Layout {
             Keepers::of(roster, copies).is_some_and(|it| it.regroup(group, holders, &roster.groups) != *group)
         };
         self.has_later_manifest
+            || self.lacks_a_spare
             || (!self.with_surplus.is_empty() && entry.saved.epoch.lineage != present)
             || self.groups.iter().filter(is_odd).any(moves)
     }
