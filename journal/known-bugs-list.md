@@ -52,7 +52,7 @@ A limit is now only what was designed so, or has been shown impossible. CI runs 
 | A study's time left is far out | Listed, as measured |
 | A study that has not settled exits with 0 | A limit, since it was so designed, and `--require-settled` changes it |
 | An hour's count beside its halves, and a draft that ignores repeated headings | The first is [mended](bugs/hours-count-beside-its-halves-is-counted-twice.md), and the second has a new reproducer |
-| Sums, classes and columns with unknown names are misread. It was argued that this cannot be detected | Each has a reproducer, or a file in `bugs/` once it is mended. The import can refuse them with a draft |
+| Sums, classes and columns with unknown names are misread. It was argued that this cannot be detected | Mended, so the argument was wrong: see [sums](bugs/sum-with-an-unknown-name-is-added-to-its-parts.md), [classes](bugs/unknown-class-that-is-no-vehicle-is-driven.md) and [columns](bugs/further-column-of-trips-is-dropped.md) |
 | A toll in a currency that no file names is weighed at 20 an hour | Open, with a new reproducer |
 | A table of over 50 million trips is judged for missing routes by its sample. ActivitySim's micro-zones are not looked up | The first is listed, and the second goes with the reproducer of `otaz` and `dtaz` |
 | The whole city's day with informed drivers was never set against a sequential run | No bug is known. Cities of up to 250,000 intersections agree |
@@ -114,7 +114,7 @@ These have no reproducer unless the row says so. The review's other findings hav
 |---|---|
 | A stretch runs the kernel with no audit, even under `verify` | [Mended](bugs/stretch-escapes-the-audit-and-the-oracle.md) |
 | The remaking of lost tables takes any error that names an input for that input's loss, and holds the chain's lock meanwhile | Listed |
-| `finish_adoption` takes a failed read for the absence of its note. `SavedFolder::progress` takes an unreadable catalog for an empty one. A failed deletion is reported as done | Listed |
+| `finish_adoption` takes a failed read for the absence of its note. `SavedFolder::progress` takes an unreadable catalog for an empty one. A failed deletion is reported as done | Mended, [the first two](bugs/removing-an-adopted-backup-loses-runs.md) and [the third](bugs/old-proof-frees-the-last-copy.md) |
 | A study guesses an earlier build's method from which runs are on record, and the rules for combining options lie in four files | No bug was seen to come of either, so neither is listed |
 | A project earns benefits after its life has ended, and TAG's rules take a residual value in silence | [Mended](sound-ratios.md). A reproducer of each showed it before, and passed afterwards |
 | ActivitySim's half-hours are taken for hours, and a period with no trips gets skims of empty roads | Seen. Each has a new reproducer |
@@ -143,6 +143,8 @@ The authors of this round's fixes named these, from reading.
 | With elastic demand, trips that a project connects are counted among the induced trips, under a warning | Listed |
 | With `--project-demand`, `measure` leaves a zone empty if trips are added at a node that it shares | A limit, since an empty figure says that it is not known |
 | The calibration's solver [still fits each row](tallying-counts.md#what-stays-by-rows) | Listed |
+| While half of the list of hosts is too sick to simulate, a run at work keeps near copies. A full host counts as down for the distance | Listed |
+| Two commands with no known order merge as whole settings, so a priority can lose | Listed |
 | A freed piece cannot be put back if its agent dies just after the removal | Listed |
 | Two manifests that release 0.7 left under one id are not detected | Listed |
 
