@@ -72,3 +72,42 @@ The two that were not held have effects of under one vehicle-hour, and lie well 
 The default budget, which would double it, has not been measured in this way. Nor has a region of the default 16 minutes, in a network large enough for one.
 
 The end-to-end tests `drawn::regions` hold ten small networks with a far bottleneck to within 5% of the whole network's answer.
+
+## Regions with a formula for their guard
+
+These are of `5bfc0b4b`.
+
+`benchmarks/verdicts/regions.py` forces regions on drawn projects. It sets each against a long comparison of the whole network, which has 60 iterations under four other seeds.
+The networks are three congested cities of 21,000 to 23,000 trips, in which full links block junctions. The projects take five kinds in turn: a lane added, and a road closed, halved in capacity, slowed or bypassed.
+
+```sh
+for city in 71 72 73; do
+    benchmarks/verdicts/town.py $city city-$city 15
+    echo "city-$city gmns city-$city --period 07:00-07:30 --demand-scale 0.7"
+done > three.txt
+benchmarks/verdicts/regions.py three.txt --work three --projects 10 --draw 7 --length 2 --long 60
+```
+
+This was run once, on terms that were fixed beforehand, and took 1.5 core-hours. The reach began at one minute, and the budget was 300, which keeps a region from giving way to the whole network.
+All 30 ended in regions of one or two minutes, with 9% to 58% of the trips. [Every figure is kept](../benchmarks/verdicts/results/regions.csv).
+
+| | found | aim |
+|---|---|---|
+| The interval held the long answer | **27 of 30, a miss** | 28 of 30 |
+| Median error, in the 7 whose answer is over three times its own margin | 4.0%, and 6.6% at most | Under 10% |
+| Median half-width in those | 24.7% | Under 25% |
+| `saves` or `costs`, against a long answer of the other sign | 0 of 16 | |
+| No verdict, since a bottleneck beyond the region was over the budget | 8 of 30 | |
+
+These are the three that were not held, in vehicle-hours saved. Each interval lies wholly within the long answer's own margin, so the test cannot tell which of the two is out.
+
+| project | the region's interval | the long answer |
+|---|---|---|
+| `8-slow` in city 71 | −2.49 to −2.20 | −1.84 ± 3.19 |
+| `9-bypass` in city 71 | −0.07 to 0.92 | 1.27 ± 2.70 |
+| `8-slow` in city 73 | −4.74 to −2.42 | −4.82 ± 3.56 |
+
+The eight with no verdict are `0-widen`, `1-close`, `5-widen` and `6-close` in city 71, and `1-close`, `4-bypass`, `5-widen` and `7-narrow` in city 72. All their intervals held the long answer, so the test for far bottlenecks errs on the side of caution.
+
+These regions are a far larger share of their networks than one of 16 minutes is of a large city. [performance.md](performance.md#a-ranking-on-that-city) has the verdicts on the main job's city.
+The end-to-end tests `drawn::regions` hold ten small networks with a far bottleneck to within 5% of the whole network's answer.

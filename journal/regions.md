@@ -128,7 +128,7 @@ So the links that do not count by themselves are tested by their sum, both of al
 
 ## What is not known
 
-[The evidence](../docs/evidence/verdicts.md#regions) is of small cities and of a small budget. There the guard withheld eight verdicts of thirty whose intervals held all the same, so it errs on the side of larger regions.
+[The evidence](earlier-verdicts.md#regions-with-a-formula-for-their-guard) is of small cities and of a small budget. There the guard withheld eight verdicts of thirty whose intervals held all the same, so it errs on the side of larger regions.
 The intervals held 27 long answers, where 28 were asked for. The long answers' own margins were 1 to 6 hours and most effects under 10, so that count says as much of them as of the regions. We did not draw again.
 In a network of millions of trips it may take the reach to the budget. Every region's trips are chosen under its own seed, so the totals of `measure` can differ a little between seeds; the changes do not.
 A difference in what drivers could still gain that never shrinks has the iterations doubled to no purpose, as it had before.

@@ -19,7 +19,7 @@ Misses are in bold. Several targets about being right were narrowly missed, and 
 | target | measured |
 |---|---|
 | A study's margin misses in at most 5% of 200 draws | [4 of 200](../docs/evidence/settling.md) |
-| A region's interval holds in 28 of 30 | **[27](../docs/evidence/verdicts.md#regions).** The three misses lie inside the long answer's own margin. Eight had no verdict |
+| A region's interval holds in 28 of 30 | **[27](earlier-verdicts.md#regions-with-a-formula-for-their-guard).** The three misses lie inside the long answer's own margin. Eight had no verdict |
 | Median error under 10%, and half-width under 25% | 4.0% and 24.7%, over only seven clear effects |
 
 ## The night, against 0.6

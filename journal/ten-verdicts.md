@@ -31,6 +31,9 @@ So the disagreement lies wholly between 15 and 25 km from each bridge. A bridge 
 Our guess is that the check is at fault. Its two cases differ everywhere, since a closure 62 km from the second bridge jammed a district, and both seeds share whatever that does to the steps of later iterations.
 But it is the same sign for all three bridges, and we chose the other areas with the answer in sight. **So the misses stand.** A whole city with only the bridges built would settle it.
 
+Later an independent routing of the city's trips on empty roads gave 23.2, 8.0 and 2.6 hours, which supports the verdicts. The check's margin was too narrow: it took the halves of one seed's iterations as independent, but an area's offset lasts through a seed.
+`truth.py` now takes its margin from the seeds alone, and has three of them. It has not been run again.
+
 ### What else the machines showed
 
 - **Workers had 46% of the cores,** against an aim of 85%. Ten projects are 100 lines of runs, each on one core, and there were 200 cores.
