@@ -109,5 +109,5 @@ These are the three that were not held, in vehicle-hours saved. Each interval li
 
 The eight with no verdict are `0-widen`, `1-close`, `5-widen` and `6-close` in city 71, and `1-close`, `4-bypass`, `5-widen` and `7-narrow` in city 72. All their intervals held the long answer, so the test for far bottlenecks errs on the side of caution.
 
-These regions are a far larger share of their networks than one of 16 minutes is of a large city. [performance.md](performance.md#a-ranking-on-that-city) has the verdicts on the main job's city.
+These regions are a far larger share of their networks than one of 16 minutes is of a large city. [performance.md](../docs/evidence/performance.md#a-ranking-on-that-city) has the verdicts on the main job's city.
 The end-to-end tests `drawn::regions` hold ten small networks with a far bottleneck to within 5% of the whole network's answer.

@@ -104,7 +104,7 @@ pub struct Tile {
 impl<N: BaseNetwork> Model for Audit<N> {
     const NAME: &'static str = "traffic";
 
-    /// Its part of the [`GAINS`].
+    /// What its sampled trips could gain, in the order of the totals.
     type State = [[u64; 3]; 2];
     type Event = [u32; 2];
     type Cell = ();
