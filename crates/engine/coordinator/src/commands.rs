@@ -190,7 +190,10 @@ impl Coordinator {
                 "run {run} has had {MOST_COMMANDS} commands, and takes no more but a cancel; submit it under a new id"
             )));
         }
-        self.check_machines_for(now, &entry, &patch)?;
+        // A new hold must be entered, since it spares its run even if it fails.
+        if patch.held != Some(true) || entry.is_held() {
+            self.check_machines_for(now, &entry, &patch)?;
+        }
         let is_done = job.is_some_and(|job| job.has_done(&intent));
         let settings = job.and_then(Job::settings).filter(|_| !patch.is_empty()).cloned();
         let accepted = if is_done {

@@ -468,6 +468,17 @@ fn a_run_that_only_its_manifests_tell_of_has_an_epoch_though_it_is_not_its_turn(
 }
 
 #[test]
+fn a_hold_that_comes_with_too_many_copies_is_entered_all_the_same() {
+    for held in [None, Some(true)] {
+        let mut coordinator = coordinator(Outcome::Running);
+        let command =
+            patching(&coordinator, SettingsPatch { held, copies: Some(9), ..SettingsPatch::default() });
+        assert_eq!(refusal(&mut coordinator, command).is_some(), held.is_none());
+        assert_eq!(coordinator.record.runs.decisions(HISTORY.run).awaits_hold(), held.is_some());
+    }
+}
+
+#[test]
 fn a_command_needs_most_of_etcds_hosts_even_if_the_coordinator_reaches_fewer() {
     let is_confirmed = |machines: [&str; 2]| {
         let (mut coordinator, later) = (coordinator(Outcome::Running), Duration::from_secs(2));
