@@ -132,7 +132,19 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
     if whole.is_some() {
         options.check_finished(&request.engine)?;
     }
-    let has_new_copies = options.may_change_copies(&request.engine);
+    let runs = Vec::from_iter(request.engine.job().map(|job| job.run));
+    // A script may repeat its options long after the folder has left its cluster.
+    let repeats_copies =
+        is_on_cluster && options.engine.copies.is_some_and(|it| request.engine.copies() == Some(it));
+    let is_far = whole.is_some()
+        && repeats_copies
+        && !remind(&request.engine, &options.access, &runs, Reminder::Resumption);
+    if is_far {
+        note(
+            "warning: --copies was not sent, so the cluster may have another number than the folder records",
+        );
+    }
+    let has_new_copies = !is_far && options.may_change_copies(&request.engine);
     let has_errand = !options.dead.is_empty() || (options.recompute || has_new_copies) && is_on_cluster;
     // A folder that is whole needs no agents, and may be far from them by now.
     if whole.is_none() || has_errand || !options.access.cluster.is_empty() {
@@ -175,10 +187,9 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
                 cluster.set_copies(cluster.job.run, &interrupt).map_err(from_client)?;
             }
         }
-        let runs = Vec::from_iter(request.engine.job().map(|job| job.run));
         let has_the_run = has_new_copies
             || options.recompute && is_on_cluster
-            || remind(&request.engine, &options.access, &runs, Reminder::Resumption);
+            || !is_far && remind(&request.engine, &options.access, &runs, Reminder::Resumption);
         if has_the_run && (has_new_copies || !options.access.cluster.is_empty()) {
             request.save(&folder, models)?;
         }
