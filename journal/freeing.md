@@ -51,3 +51,6 @@ The simulator judges each removal by its disks. If too few others have the piece
 ## What it costs
 
 Each holder reads a freed piece twice, and the machine that frees it reads it once. Before, each holder read it once. A piece that cannot be read into memory or the spool is not freed.
+
+Nobody waits for a witness to write a manifest. One that hears of the save first keeps the manifest before, since no piece may be left without one, and it is freed 4 s later.
+`a_join_starts_no_work_and_a_loss_is_mended_by_a_few_machines_before_the_metric_says_so` once took that for the work of a join. It now waits for the replaced manifests to go before the machine joins.
