@@ -158,3 +158,10 @@ The authors of this round's fixes named these, from reading.
 | The reference of HTTP: each command may safely be repeated | It says that a repeat needs its ticket or lineage |
 | The known issues: `resume` of a finished folder never reaches the cluster | That had been mended, and the sentence had gone |
 | The architecture: cuts and pauses alone never lose the record | That sentence had gone too |
+
+## Two finds of the crowd
+
+The stage `crowd` broke two checks in one of three runs. Neither is traced, and both checks stand as they were.
+
+- A coordinator that had been cut off from etcd for 0.16 s refused the resumption of a deleted run with 409, where 503 is promised.
+- No manifest named a worker on a machine that had joined. The new spacing of copies may favour the listed hosts.

@@ -77,7 +77,8 @@ def test_work_outlives_a_shutdown_of_every_agent_and_then_deadlines(site, work):
     time.sleep(0.5)
     cluster.start()
     # Eighteen deadlines, of 189 s in all, are enough unless other programs take the cores. Each further one must add a run.
-    limit = Limit(sum(range(2, 20)))
+    # A ranking has its audits to make too, so the limit is twice that.
+    limit = Limit(2 * sum(range(2, 20)))
     for seconds in itertools.count(2):
         before = len(runs(site.folder / "out"))
         assert site.run("resume", "out", "--deadline", f"{min(seconds, 19)}s", code=None).returncode in (0, 3)
