@@ -359,9 +359,8 @@ class Chain(Results):
     def summary(self) -> dict[str, Any]:
         summary, file = super().summary, self._as_written(self.RECORD)
         # Earlier builds listed no checksums.
-        if summary["state"] == "finished" and file not in parts.proved(self.path):
-            if summary["digest"] != digest_of_runs(self.path):
-                raise TidewarpError(f"{file} describes other runs; tidewarp.resume({str(self.path)!r}) mends it")
+        if summary["state"] == "finished" and file not in parts.proved(self.path) and not is_account_of(self.path, summary):
+            raise TidewarpError(f"{file} describes other runs; tidewarp.resume({str(self.path)!r}) mends it")
         return summary
 
     @property
@@ -565,6 +564,19 @@ def runs_of(chain: Path) -> list[tuple[str, str]]:
     record = chain / "chain-record.json"
     entries = json.loads(record.read_bytes())["runs"] if record.exists() else []
     return [(entry["name"], entry["digest"]) for entry in entries]
+
+
+def is_account_of(chain: Path, summary: dict[str, Any]) -> bool:
+    """Whether the record of a chain's runs vouches for a summary."""
+    file = chain / "chain-record.json"
+    record = json.loads(file.read_bytes()) if file.exists() else {}
+    if summary["digest"] in [*record.get("told", []), digest_of_runs(chain)]:
+        return True
+    # Release 0.7 noted no digest, and in a region its digest is not that of the runs.
+    if "told" in record or not any(name.endswith("-cordon") for name, _ in runs_of(chain)):
+        return False
+    (asked,) = record["purpose"].values()
+    return bool(summary.get("study") == asked.get("terms", asked).get("study", {}).get("digest", ""))
 
 
 def digest_of_runs(chain: Path) -> str:

@@ -152,6 +152,28 @@ def test_keep_spares_an_earlier_releases_study_until_it_has_finished_and_no_othe
     until("the deletion of the finished studies' runs", lambda: not cluster.states())
 
 
+def test_an_earlier_releases_client_is_refused_early_and_its_salvaged_runs_are_not_called_wrong(site):
+    earlier = release("211d5a8e")
+    site.run("example", "town", program=earlier)
+    cluster = site.cluster([0, 1], program=earlier).start()
+    words = ["assign", "town/scenario.toml", "--gap", 0, "--iterations", 2, "--no-report", "--cluster", cluster.url()]
+    site.run(*words, "--keep-iterations", "--out", "old", program=earlier)
+    cluster.kill()
+    codes = {}
+    for run in json.loads((site.folder / "old/chain-record.json").read_text())["runs"]:
+        site.run("salvage", "d0", "d1", "--run", run["id"], "--out", run["name"])
+        codes[run["name"]] = site.run("verify", run["name"], code=None).returncode
+    assert set(codes.values()) == {0, 1} and codes["final"] == 0, codes
+    next((site.folder / "002-admission/plans").iterdir()).write_text("decayed")
+    site.run("verify", "002-admission", code=4)
+
+    site.cluster([0, 1]).start()
+    assert "upgrade the program" in site.run(*words, "--out", "out", program=earlier, code=2).stderr
+    assert list(runs(site.folder / "out")) == ["first-plans", "001-loading"]
+    site.run("resume", "out", "--no-report")
+    site.run("verify", "out")
+
+
 def test_a_copy_of_an_earlier_releases_study_leaves_the_originals_runs(site, earlier):
     site.run("example", "town", program=earlier)
     cluster, out = site.cluster([0, 1, 2], program=earlier).start(), site.folder / "out"

@@ -11,7 +11,7 @@ use tidewarp_assign::{
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
-use traffic::{EarlierRules, TrafficHooks};
+use traffic::{PlanningHooks, TrafficHooks};
 
 fn main() -> ExitCode {
     tidewarp::Models::default()
@@ -19,22 +19,22 @@ fn main() -> ExitCode {
         // The runs of a study come first, since the plain models would take their scenarios too.
         .with::<Stretch<City>>()
         .with::<Stretch<Imported>>()
-        .with::<FirstPlans<City>>()
-        .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
-        .with::<Contraction<City>>()
-        .with::<Contraction<Imported>>()
-        .with::<Cordon<City>>()
-        .with::<Cordon<Imported>>()
+        .with_hooks::<FirstPlans<City>>(&PlanningHooks)
+        .with_hooks::<FirstPlans<Imported>>(&PlanningHooks)
+        .with_hooks::<Contraction<City>>(&PlanningHooks)
+        .with_hooks::<Contraction<Imported>>(&PlanningHooks)
+        .with_hooks::<Cordon<City>>(&PlanningHooks)
+        .with_hooks::<Cordon<Imported>>(&PlanningHooks)
         .with::<Jams<City>>()
         .with::<Jams<Imported>>()
         .with::<Audit<City>>()
         .with::<Audit<Imported>>()
-        .with::<Replanning<City>>()
-        .with::<Replanning<Imported>>()
+        .with_hooks::<Replanning<City>>(&PlanningHooks)
+        .with_hooks::<Replanning<Imported>>(&PlanningHooks)
         .with::<Response<City>>()
         .with::<Response<Imported>>()
-        .with::<Admission<City>>()
-        .with::<Admission<Imported>>()
+        .with_hooks::<Admission<City>>(&PlanningHooks)
+        .with_hooks::<Admission<Imported>>(&PlanningHooks)
         .with_hooks::<tidewarp_assign::BareLoading>(&TrafficHooks)
         .with_hooks::<ChoosingLoading<City>>(&TrafficHooks)
         .with_hooks::<ChoosingLoading<Imported>>(&TrafficHooks)

@@ -2,7 +2,9 @@
 
 use tidewarp::report::{ModelReport, Options, Run};
 use tidewarp::{Hooks, Scenario, Summary};
-use tidewarp_import::{Provenance, TripCounts};
+use tidewarp_assign::may_be_by_an_earlier_method;
+use tidewarp_import::{Imported, Provenance, TripCounts};
+use tidewarp_traffic::Network;
 
 pub struct TrafficHooks;
 
@@ -40,13 +42,27 @@ impl Hooks for TrafficHooks {
             Provenance::of(scenario).ok().and_then(|it| tidewarp_traffic::sample_interval(it.sample, total));
         tidewarp_traffic::warnings(trips, total).into_iter().chain(interval).collect()
     }
+
+    fn may_be_unrepeatable(&self, scenario: &Scenario) -> bool {
+        let has_choice = scenario.root().is_ok_and(|root| root.get("choice").optional().is_some());
+        has_choice && may_be_by_an_earlier_method(scenario)
+    }
 }
 
-/// For a study's first plans, which have no report or labels.
-pub struct EarlierRules;
+/// For the runs of a study that make plans, and have no report or labels.
+pub struct PlanningHooks;
 
-impl Hooks for EarlierRules {
+impl Hooks for PlanningHooks {
     fn earlier_rules(&self, scenario: &Scenario) -> Vec<String> {
-        tidewarp_import::earlier_rules(scenario)
+        let is_first = scenario.root().is_ok_and(|root| root.get("first_plans").optional().is_some());
+        if is_first && Imported::accepts(scenario) {
+            tidewarp_import::earlier_rules(scenario)
+        } else {
+            Vec::new()
+        }
+    }
+
+    fn may_be_unrepeatable(&self, scenario: &Scenario) -> bool {
+        may_be_by_an_earlier_method(scenario)
     }
 }

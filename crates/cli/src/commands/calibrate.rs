@@ -33,7 +33,8 @@ pub struct Options {
 pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = Folder::at(std::path::absolute(&options.dir)?);
     let study = StudyRecord::of_base(&folder).map_err(Exit::BadInput.mark())?;
-    let (scenario, purpose) = (Chain::scenario_in(&folder)?, Chain::purpose_in::<Purpose>(&folder)?);
+    let (scenario, purpose) =
+        (StudyRecord::scenario_for_sequel(&folder)?, Chain::purpose_in::<Purpose>(&folder)?);
     purpose.check_scenario(&folder)?;
     let Purpose::Study(asked) = purpose else {
         return Err(Exit::BadInput.because("the folder holds no study"));
@@ -44,7 +45,8 @@ pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
         counts: counts.inspect(super::assign::tell_of_counts).map_err(Exit::BadInput.mark())?,
         most_change: options.max_change,
         most_rounds: options.rounds,
-        asked: asked.without_deadline(),
+        studies_again: !asked.would_recur(&folder)?,
+        asked: asked.as_asked(),
         study_folder: folder.path().into(),
         study,
     };

@@ -81,7 +81,7 @@ impl Commands for TrafficCommand {
     }
 
     fn chain_outputs(folder: &Folder) -> anyhow::Result<Vec<String>> {
-        Ok(Chain::purpose_in::<Purpose>(folder)?.outputs())
+        Chain::purpose_in::<Purpose>(folder)?.outputs_in(folder)
     }
 
     fn chain_status(folder: &Folder) -> anyhow::Result<ChainStatus> {

@@ -83,8 +83,7 @@ impl Options {
     pub fn terms(&self) -> anyhow::Result<(Terms, Scenario)> {
         let folder = Folder::at(std::path::absolute(&self.dir)?);
         let study = StudyRecord::of_base(&folder).map_err(Exit::BadInput.mark())?;
-        // Both cases are iterated afresh, so they need not share the mistakes of their study's edition.
-        let scenario = Scenario { model_version: Default::default(), ..Chain::scenario_in(&folder)? };
+        let scenario = StudyRecord::scenario_for_sequel(&folder)?;
         // A record that names a place outside the study is refused before anything is written.
         Chain::purpose_in::<Purpose>(&folder)?.check_scenario(&folder)?;
         let all_trips = match self.sample_only {

@@ -47,6 +47,7 @@ mod recount;
 mod recovering;
 mod regions;
 mod releases;
+mod renewed_folders;
 mod reporting;
 mod reserved_lanes;
 mod resuming;

@@ -5,16 +5,23 @@ use std::fs;
 use std::path::Path;
 
 use crate::folder::unless_absent;
+use crate::index::Index;
 use crate::{Error, Folder};
 
 /// Any of these shows that a folder holds a run, so they are never anyone else's.
 pub(crate) const RUN_FILES: [&str; 3] = [Folder::REQUEST, Folder::SUMMARY, Folder::CHAIN];
 
+impl Index {
+    pub(crate) fn owns(&self, name: &Path) -> bool {
+        let top = top_of(name);
+        is_run_file(top) || self.inherited || self.names.contains(top)
+    }
+}
+
 impl Folder {
     /// Whether the program made what has this name, or the folder at the top that it is in.
     pub fn owns(&self, name: impl AsRef<Path>) -> Result<bool, Error> {
-        let (top, index) = (top_of(name.as_ref()), self.index()?);
-        Ok(is_run_file(top) || index.inherited || index.names.contains(top))
+        Ok(self.index()?.owns(name.as_ref()))
     }
 
     /// Refuses a name that holds something of someone else's.

@@ -134,19 +134,24 @@ impl Writer {
 
     /// The same for a folder of tables. Whatever else has been put in it is set aside.
     pub fn remove_tables(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.remove_by(name.as_ref(), |top| {
+        self.remove_each_of_tables([name])
+    }
+
+    /// As [`Self::remove_tables`] for each, but with one reading of the index, which takes as long as the index is.
+    pub fn remove_each_of_tables(&self, names: impl IntoIterator<Item: AsRef<Path>>) -> Result<(), Error> {
+        self.remove_each_by(names, |top, index| {
             if !self.is_folder(top)? || self.has(top.join(Folder::REQUEST))? {
                 // With a request, it is a run that someone has put in the place of the tables.
                 return self.set_aside(top);
             }
             // It has an index of its own if it had a writer of its own. That goes last.
             let inner = self.pinned_within(top)?;
-            let indexes = [self.index()?, inner.index()?];
+            let indexes = [index, &inner.index()?];
             let is_index = inner.saved_index()?.is_some();
             inner.remove_inherited()?;
             for name in self.list(top)? {
                 if !(is_index && name.ends_with(Folder::INDEX)) {
-                    self.remove_proved(&name, top, &indexes)?;
+                    self.remove_proved(&name, top, indexes)?;
                 }
             }
             inner.remove_index()?;
@@ -214,7 +219,7 @@ impl Writer {
     }
 
     /// The indexes are this folder's and that of `top`.
-    fn remove_proved(&self, name: &Path, top: &Path, indexes: &[Index; 2]) -> Result<(), Error> {
+    fn remove_proved(&self, name: &Path, top: &Path, indexes: [&Index; 2]) -> Result<(), Error> {
         if self.is_folder(name)? && !self.has(name.join(Folder::REQUEST))? {
             self.list(name)?.iter().try_for_each(|name| self.remove_proved(name, top, indexes))?;
             return self.remove_if_empty(name);
@@ -242,21 +247,39 @@ impl Writer {
     }
 
     fn remove_by(&self, name: &Path, remove: impl Fn(&Path) -> Result<(), Error>) -> Result<(), Error> {
-        self.check_inside(name)?;
-        // Most of a chain's runs never come to its folder, and for those the index need not be read.
-        if self.has(name).unwrap_or(true) && self.owns(name)? {
-            remove(name)?;
-            if !self.has(name)? {
-                self.amend_later(Amendment::Unlist(name.into()));
+        self.remove_each_by([name], |name, _| remove(name))
+    }
+
+    fn remove_each_by(
+        &self,
+        names: impl IntoIterator<Item: AsRef<Path>>,
+        remove: impl Fn(&Path, &Index) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (mut index, mut parents) = (None, BTreeSet::new());
+        let removal = names.into_iter().try_for_each(|name| {
+            let name = name.as_ref();
+            self.check_inside(name)?;
+            // Most of a chain's runs never come to its folder, and for those the index need not be read.
+            if !self.has(name).unwrap_or(true) {
+                return Ok(());
             }
-            // Or a power cut could leave the file, and nothing to show whose it is. With no journal, the name could even
-            // come back in place of a later file's, which has been given its inode.
-            self.sync_names(parent_of(name))?;
-            if top_of(name) == name {
-                self.amend_now()?;
+            let index = match &mut index {
+                Some(index) => index,
+                none => none.insert(self.index()?),
+            };
+            if index.owns(name) {
+                parents.insert(parent_of(name).to_owned());
+                remove(name, index)?;
+                if !self.has(name)? {
+                    self.amend_later(Amendment::Unlist(name.into()));
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        });
+        // Or a power cut could leave the file, and nothing to show whose it is. With no journal, the name could even
+        // come back in place of a later file's, which has been given its inode.
+        removal.and(parents.iter().try_for_each(|parent| self.sync_names(parent)))?;
+        if parents.contains(Path::new("")) { self.amend_now() } else { Ok(()) }
     }
 
     fn check_inside(&self, name: &Path) -> Result<(), Error> {

@@ -64,6 +64,8 @@ pub struct Chain<'a> {
     runs_at_start: usize,
     /// When a deadline stops this command.
     stop_at: Option<std::time::Instant>,
+    /// When saving first found that a stop had been asked for.
+    stopping_since: OnceCell<std::time::Instant>,
     /// `None` once it has been carried out.
     resumption: Option<Resumption>,
     /// The folder keeps the old record until it is clear that the first run can be made again.
@@ -239,6 +241,7 @@ impl<'a> Chain<'a> {
             lender: None,
             runs_at_start: record.runs.len(),
             stop_at: None,
+            stopping_since: OnceCell::new(),
             others_cpu_s: record.cpu_s,
             maker: hex(xxh3_64_with_seed(overrides.as_bytes(), tidewarp_node::identify_build()?)),
             cluster: OnceCell::new(),
@@ -278,6 +281,11 @@ impl<'a> Chain<'a> {
     pub fn runs_in(folder: &Folder) -> anyhow::Result<Vec<ChainedRun>> {
         let own = Record::load(folder)?.runs.into_iter().filter(|entry| !entry.name.starts_with(ADOPTED));
         Ok(own.map(|entry| entry.run).collect())
+    }
+
+    /// The names of those, and of the runs that it has adopted.
+    pub fn names_in(folder: &Folder) -> anyhow::Result<Vec<String>> {
+        Ok(Record::load(folder)?.runs.into_iter().map(|entry| entry.name).collect())
     }
 
     /// Whether an earlier release began the chain in this folder.
@@ -372,7 +380,10 @@ impl<'a> Chain<'a> {
 
     /// Lets later runs read one that another chain has fetched. Its tables travel with their scenarios.
     pub fn adopt(&mut self, other: &Folder, id: &str) -> anyhow::Result<()> {
-        if self.record.position(id).is_ok() {
+        let is_settled = |entry: &Entry| {
+            self.had_finished() || entry.place == Place::Discarded || self.has_intact_copy(entry)
+        };
+        if self.entry_of(id).is_ok_and(is_settled) {
             return Ok(());
         }
         let record = Record::load(other)?;
@@ -387,20 +398,31 @@ impl<'a> Chain<'a> {
     /// Frees a run's tables, both in the folder and on the agents. No later run may read it. The folder's copy of an earlier
     /// release's run stays, for `verify`.
     pub fn discard(&mut self, id: &str) -> anyhow::Result<()> {
-        let position = self.record.position(id)?;
-        if self.record.runs[position].place.is_with_agents() && self.unsaved.puts_off(id) {
-            return Ok(());
+        self.discard_all([id])
+    }
+
+    /// The same for each, and far sooner than one by one.
+    pub fn discard_all<'i>(&mut self, ids: impl IntoIterator<Item = &'i str>) -> anyhow::Result<()> {
+        let mut names = Vec::new();
+        for id in ids {
+            let position = self.record.position(id)?;
+            let entry = &self.record.runs[position];
+            if entry.place.is_with_agents() && self.unsaved.puts_off(id) {
+                continue;
+            }
+            if entry.is_inherited() && entry.read(&self.folder).is_ok() {
+                self.keep_only_here(id)?;
+                continue;
+            }
+            if entry.place.is_with_agents() {
+                self.free(position)?;
+            }
+            let entry = &mut self.record.runs[position];
+            (entry.place, entry.tables) = (Place::Discarded, Vec::new());
+            self.unsaved.drop_tables(id);
+            names.push(entry.name.clone());
         }
-        if self.record.runs[position].is_inherited() && self.record.runs[position].read(&self.folder).is_ok()
-        {
-            return self.keep_only_here(id);
-        }
-        if self.record.runs[position].place.is_with_agents() {
-            self.free(position)?;
-        }
-        let entry = &mut self.record.runs[position];
-        (entry.place, entry.tables) = (Place::Discarded, Vec::new());
-        self.remove_copy(position)
+        self.remove_copies(names)
     }
 
     /// Frees the tables of a run that has been fetched on the agents, and keeps them in the folder.
@@ -422,7 +444,13 @@ impl<'a> Chain<'a> {
         warnings: &[String],
     ) -> anyhow::Result<()> {
         self.save_runs()?;
-        self.record.check_copies(&self.folder)?;
+        if self.had_finished() {
+            self.record.check_copies(&self.folder)?;
+        } else {
+            self.restore_copies()?;
+            // `report` may have written a page since the work began.
+            self.folder.remove_derived()?;
+        }
         self.record.has_finished = true;
         self.save()?;
         if let Err(error) = self.release_runs() {
@@ -504,6 +532,9 @@ impl<'a> Chain<'a> {
             self.record.holds_runs |= self.is_on_cluster() && !self.record.has_finished;
             self.save()?;
             self.set_aside_outputs(&[])?;
+            if !self.had_finished() {
+                self.folder.remove_derived()?;
+            }
             self.has_begun_work = true;
             self.delete_unwanted()?;
         }

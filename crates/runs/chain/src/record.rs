@@ -91,6 +91,9 @@ pub struct Record {
     /// Whether the folder's outputs are from before it started again or went further, and are yet to be set aside.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_old_outputs: bool,
+    /// The last two digests that the command's own account has had, since a kill may come before it has the later.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub told: Vec<String>,
     /// Whether a command has come to its end.
     #[serde(default)]
     pub has_finished: bool,
@@ -173,6 +176,7 @@ impl Record {
             self.forgotten.push(run.id);
         }
         self.unwanted.extend(std::mem::take(&mut self.begun).values().map(RunId::to_string));
+        self.told.clear();
         (self.nonce, self.has_finished, self.has_old_outputs) = (nonce, false, true);
     }
 

@@ -98,6 +98,19 @@ impl Chain<'_> {
         if self.is_at_hand(id)? { Ok(()) } else { self.remake(id) }
     }
 
+    /// Brings back each copy that the record lists and the folder has lost, so that a finished folder is whole.
+    pub(crate) fn restore_copies(&mut self) -> Result<()> {
+        let is_lost = |entry: &&Entry| entry.place.hash().is_some() && !self.has_intact_copy(entry);
+        let lost = Vec::from_iter(self.record.runs.iter().filter(is_lost).cloned());
+        for Entry { run, place, .. } in lost {
+            self.keep(&run.id)?;
+            if !place.is_with_agents() {
+                self.keep_only_here(&run.id)?;
+            }
+        }
+        Ok(())
+    }
+
     fn is_at_hand(&mut self, id: &str) -> Result<bool> {
         self.confirm(id)?;
         let entry = self.entry_of(id)?;

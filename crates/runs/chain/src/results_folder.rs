@@ -39,13 +39,24 @@ impl Chain<'_> {
     /// Whether the results folder of this name has lost what it takes to be mended alone.
     pub fn lacks_inputs_in(&self, name: &str) -> anyhow::Result<bool> {
         self.folder.check_no_links(name).map_err(Exit::BadInput.mark())?;
-        Ok(!has_results(&self.folder, name.as_ref()) || has_damaged_files(&self.folder.within(name))?)
+        Ok(!has_results(&self.folder, name.as_ref())
+            || self.has_damaged_request(name)?
+            || has_damaged_files(&self.folder.within(name))?)
+    }
+
+    /// Whether a results folder that the chain has made has a request that cannot be read. It is then nobody else's run.
+    fn has_damaged_request(&self, name: &str) -> anyhow::Result<bool> {
+        self.folder.check_no_links(name).and(self.folder.check_free(name)).map_err(Exit::BadInput.mark())?;
+        let folder = self.folder.within(name);
+        folder.version_of(Folder::REQUEST).map_err(Exit::BadInput.mark())?;
+        Ok(folder.read(Folder::REQUEST)?.is_some_and(|it| serde_json::from_slice::<Request>(&it).is_err()))
     }
 
     /// Refuses anyone else's run among the outputs that are about to be set aside.
     pub(crate) fn check_old_results(&self) -> anyhow::Result<()> {
         for name in self.outputs.iter().filter(|_| self.record.has_old_outputs) {
             if has_results(&self.folder, name.as_ref())
+                && !self.has_damaged_request(name)?
                 && !(self.lacks_inputs_in(name)? && self.names_forgotten_run(name)?)
             {
                 self.request_in(name, self.scenario(), &[])?;
@@ -183,6 +194,9 @@ fn try_into(
         spec,
     };
     let (finished, stopwatch) = (chain.finished(name)?, Stopwatch::start());
+    if chain.has_damaged_request(name)? {
+        chain.folder.within(name).set_aside(Folder::REQUEST.as_ref())?;
+    }
     chain.mend_inputs(name, &scenario, inputs)?;
     chain.mend_unlisted_inputs(name, &scenario, inputs)?;
     let saved = chain.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;

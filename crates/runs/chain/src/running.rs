@@ -200,6 +200,11 @@ impl<'a> Chain<'a> {
         self.record.position(id).is_ok_and(|at| self.record.runs[at].maker.as_ref() != Some(&self.maker))
     }
 
+    /// Whether an earlier release made the run of this name, by a method of its own.
+    pub fn is_inherited(&self, name: &str) -> bool {
+        self.record.named(name).is_some_and(Entry::is_inherited)
+    }
+
     /// Whether a run of this name has finished.
     pub fn has_finished(&self, name: &str) -> bool {
         self.record.named(name).is_some()

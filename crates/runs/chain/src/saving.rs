@@ -7,15 +7,20 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use tidewarp_results::part_name;
+use tidewarp_results::{Folder, part_name};
 use tidewarp_rows::attachment_key;
+use tidewarp_run::exit::Exit;
+use tidewarp_run::interrupt;
 
 use crate::Chain;
-use crate::record::{Attachments, Entry, RECORD, copy_path};
+use crate::record::{Attachments, Entry, RECORD, Record, copy_path};
 
 /// A command that is killed repeats no more than this much work, or so many times what a save takes.
 const INTERVAL: Duration = Duration::from_secs(5);
 const INTERVAL_PER_COST: u32 = 10;
+/// Copies are written and removed so many at a time, and for no longer than this once a stop has been asked for.
+const RUNS_AT_A_TIME: usize = 32;
+const TIME_TO_STOP: Duration = Duration::from_secs(3);
 
 /// What has changed since the record was written.
 pub struct Unsaved {
@@ -49,6 +54,10 @@ impl Unsaved {
         self.has_runs = true;
     }
 
+    pub fn drop_tables(&mut self, id: &str) {
+        self.tables.remove(id);
+    }
+
     pub fn may_wait(&self, is_in_process: bool) -> bool {
         let waited = self.since.elapsed();
         waited < INTERVAL_PER_COST * self.cost || is_in_process && waited < INTERVAL
@@ -67,19 +76,54 @@ impl Chain<'_> {
         if self.unsaved.has_runs { self.save() } else { Ok(()) }
     }
 
+    /// As [`Self::save_runs`], before the command writes an account of them with this digest. The record then vouches for that account.
+    pub fn save_runs_for(&mut self, digest: &str) -> anyhow::Result<()> {
+        let told = &mut self.record.told;
+        if self.record.has_finished || told.last().is_some_and(|last| last == digest) {
+            return self.save_runs();
+        }
+        told.push(digest.into());
+        told.drain(..told.len().saturating_sub(2));
+        self.save()
+    }
+
+    /// The digests that the chain in this folder vouches for. Earlier releases noted none.
+    pub fn digests_in(folder: &Folder) -> anyhow::Result<Vec<String>> {
+        Ok(Record::load(folder)?.told)
+    }
+
     pub(crate) fn save(&mut self) -> anyhow::Result<()> {
         if self.is_starting_again {
             return Ok(());
         }
         let began = Instant::now();
-        let runs = self.record.runs.iter();
-        self.write_tables(runs.filter_map(|it| Some((it, self.unsaved.tables.get(&it.run.id)?))))?;
+        let runs = self.record.runs.iter().filter_map(|it| Some((it, self.unsaved.tables.get(&it.run.id)?)));
+        for some in Vec::from_iter(runs).chunks(RUNS_AT_A_TIME) {
+            self.check_time_to_stop()?;
+            self.write_tables(some.iter().copied())?;
+        }
         (self.record.wall_s, self.record.cpu_s) = (self.seconds(), self.cpu_seconds());
         self.folder.write_json(RECORD, &self.record)?;
         let Unsaved { discarded, spent, .. } = std::mem::replace(&mut self.unsaved, Unsaved::nothing());
-        discarded.iter().try_for_each(|name| self.folder.remove_tables(copy_path(name)))?;
+        self.remove_now(&discarded)?;
         self.unsaved.cost = began.elapsed();
-        spent.iter().try_for_each(|id| self.discard(id))
+        self.discard_all(spent.iter().map(String::as_str))
+    }
+
+    /// Fails once a stop has waited long enough for saving. The next command makes those runs again, or removes those copies.
+    fn check_time_to_stop(&self) -> anyhow::Result<()> {
+        let asked = self.interrupt.is_raised().then(|| self.stopping_since.get_or_init(Instant::now));
+        match asked.is_some_and(|since| since.elapsed() > TIME_TO_STOP) {
+            true => Err(Exit::Stopped.because(interrupt::REASON)),
+            false => Ok(()),
+        }
+    }
+
+    fn remove_now(&self, names: &[String]) -> anyhow::Result<()> {
+        names.chunks(RUNS_AT_A_TIME).try_for_each(|some| {
+            self.check_time_to_stop()?;
+            Ok(self.folder.remove_each_of_tables(some.iter().map(|name| copy_path(name)))?)
+        })
     }
 
     pub(crate) fn tables_of(&self, entry: &Entry) -> anyhow::Result<Attachments> {
@@ -90,10 +134,10 @@ impl Chain<'_> {
         &self,
         runs: impl IntoIterator<Item = (&'e Entry, &'e Attachments)>,
     ) -> anyhow::Result<()> {
-        let mut all = Vec::new();
+        let (runs, mut all) = (Vec::from_iter(runs), Vec::new());
+        self.folder.remove_each_of_tables(runs.iter().map(|(entry, _)| copy_path(&entry.name)))?;
         for (entry, files) in runs {
             let path = copy_path(&entry.name);
-            self.folder.remove_tables(&path)?;
             for table in &entry.tables {
                 let parts =
                     (0..).map_while(|index| files.get(&attachment_key(&entry.run.id, &table.name, index)));
@@ -103,15 +147,13 @@ impl Chain<'_> {
         Ok(self.folder.write_all(&all)?)
     }
 
-    /// The copy stays for as long as a resumed command could need it to make later runs again.
-    pub(crate) fn remove_copy(&mut self, position: usize) -> anyhow::Result<()> {
-        let Entry { name, run, .. } = &self.record.runs[position];
-        self.unsaved.tables.remove(&run.id);
+    /// The copies stay for as long as a resumed command could need them to make later runs again.
+    pub(crate) fn remove_copies(&mut self, names: Vec<String>) -> anyhow::Result<()> {
         if self.unsaved.has_runs {
-            self.unsaved.discarded.push(name.clone());
+            self.unsaved.discarded.extend(names);
             return Ok(());
         }
-        Ok(self.folder.remove_tables(copy_path(name))?)
+        self.remove_now(&names)
     }
 }
 

@@ -46,6 +46,12 @@ pub trait Hooks: Sync {
     fn earlier_rules(&self, _scenario: &Scenario) -> Vec<String> {
         Vec::new()
     }
+
+    /// Whether an earlier build may have made this run in a way that no version or override brings back. If its intact rows
+    /// then differ, `verify` says that it cannot tell, and not that they are wrong.
+    fn may_be_unrepeatable(&self, _scenario: &Scenario) -> bool {
+        false
+    }
 }
 
 pub struct NoHooks;

@@ -61,11 +61,16 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
     let mut folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     if Chain::is_in(&folder) {
         let mut request = Chain::request_of(&folder)?;
-        if Chain::has_finished_in(&folder)? && !options.recompute {
+        let has_finished = Chain::has_finished_in(&folder)? && !options.recompute;
+        if has_finished {
             options.check_finished(&request.engine)?;
         }
         let has_new_copies = options.may_change_copies(&request.engine);
-        options.amend(&mut request.engine, &folder)?;
+        let has_errand = has_new_copies || first_own.is_some() || !options.dead.is_empty();
+        // A finished folder needs no agents, and may be far from them and their credentials by now.
+        if !has_finished || has_errand || !options.has_lost_touch(&request.engine) {
+            options.amend(&mut request.engine, &folder)?;
+        }
         let (outputs, Options { recompute, dead, access, report, unattended, .. }) =
             (C::chain_outputs(&folder)?, options);
         let resumption = Resumption { recompute, dead, has_new_copies };
@@ -257,6 +262,14 @@ impl Options {
         let is_on_cluster = matches!(engine, Engine::Cluster { .. });
         let differ = |copies| engine.copies().is_some_and(|recorded| recorded != copies);
         self.engine.copies.is_some_and(|copies| is_on_cluster || differ(copies))
+    }
+
+    /// Whether the folder's cluster cannot be reached for want of credentials, and no other is named.
+    fn has_lost_touch(&self, engine: &Engine) -> bool {
+        let Engine::Cluster { credentials, .. } = engine else { return false };
+        self.access.cluster.is_empty()
+            && (self.access.credentials(Some(credentials)).is_err()
+                || self.access.lack_of_credentials(credentials).is_some())
     }
 
     fn check_finished(&self, engine: &Engine) -> anyhow::Result<()> {

@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 
+use anyhow::bail;
 use indicatif::HumanCount;
 use tidewarp_results::{Error, Folder, Unverified, Verifier};
 use tidewarp_run::exit::Exit;
@@ -8,6 +9,9 @@ use tidewarp_run::progress::{Progress, Sample, say};
 use tidewarp_run::request::{Request, open_folder};
 
 use crate::Models;
+
+const UNREPEATABLE: &str = "it is NOT verified: an earlier release made it, by a method that this one cannot repeat. \
+                            That release's `verify` can check it";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -18,7 +22,11 @@ pub struct Options {
 pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = open_folder(&options.dir)?;
     let scenario = Request::load(&folder)?.scenario;
-    let model = models.build(&scenario)?;
+    let may_be_unrepeatable = models.hooks(&scenario).may_be_unrepeatable(&scenario);
+    let model = match models.build(&scenario) {
+        Err(_) if may_be_unrepeatable => bail!(UNREPEATABLE),
+        model => model?,
+    };
     models.check_inputs(&folder, &scenario)?;
     let mut furthest = match compare(&folder, &*model)? {
         Ok(verdict) => return say(verdict),
@@ -34,7 +42,15 @@ pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
             Err(_) => {}
         }
     }
+    if may_be_unrepeatable && is_as_written(&folder) {
+        bail!(UNREPEATABLE);
+    }
     Err(Exit::Different.because(furthest.description))
+}
+
+fn is_as_written(folder: &Folder) -> bool {
+    let tables = folder.summary().ok().flatten().map(|summary| summary.rows.into_keys());
+    tables.is_some_and(|mut names| names.all(|name| folder.check_files(name.as_ref(), &[]).is_ok()))
 }
 
 struct Difference {

@@ -145,7 +145,7 @@ impl Comparison {
             cpu_s: runner.chain.cpu_seconds(),
             verdict,
         };
-        runner.chain.save_runs()?;
+        runner.chain.save_runs_for(&record.digest)?;
         runner.chain.folder().write_json(ComparisonRecord::NAME, &record)?;
         Ok(record)
     }

@@ -73,7 +73,6 @@ impl Purpose {
         new.earlier_limits.extend((begun >= old.most_iterations).then_some(begun));
         let Some(last) = last else { return chain.amend_purpose(&Self::Study(new)) };
         let (state, goal) = (State::Running, new.goal);
-        crate::Validation::remove_from(chain.folder())?;
         chain.go_back_to(&last.replanning.id, FINAL)?;
         // Its history says what earlier commands chose to do. It comes first, so that no kill leaves it alone saying "finished".
         let folder = chain.folder();

@@ -133,6 +133,15 @@ impl Purpose {
         names.into_iter().map(String::from).collect()
     }
 
+    /// The same in this folder, with what its report has made of them since. They all go if the work is done again.
+    pub fn outputs_in(&self, folder: &Folder) -> Result<Vec<String>> {
+        let mut names = self.outputs();
+        if matches!(self, Self::Study(_)) {
+            names.extend(Validation::files_in(folder)?);
+        }
+        Ok(names)
+    }
+
     /// Refuses a folder whose scenario is not that of its finished loadings. An earlier build's has no other proof of it.
     pub fn check_scenario(&self, folder: &Folder) -> Result<()> {
         let keys: &[_] = match self {
@@ -149,10 +158,11 @@ impl Purpose {
 
     /// Starts the chain, or carries it on.
     pub fn carry_out(&self, mut chain: Chain) -> Result<()> {
-        if let Self::Study(study @ Study { asked_iterations: Some(_), .. }) = self
+        if let Self::Study(study) = self
             && chain.is_starting_again()
+            && study.was_ever_cut_short()
         {
-            let asked = Self::Study(study.without_deadline());
+            let asked = Self::Study(study.as_asked());
             return chain.amend_purpose(&asked).and_then(|()| asked.carry_out(chain));
         }
         self.spare_finished_outputs(&chain);

@@ -10,6 +10,7 @@ use tidewarp_model::Table;
 use tidewarp_model::hash::mix;
 use tidewarp_results::hex;
 
+use crate::Purpose;
 use crate::study::OTHER_TRAFFIC;
 
 pub struct ChainRunner<'a> {
@@ -44,7 +45,7 @@ impl Overseer<'_, '_> {
 
     /// As [`ChainRunner::discard`].
     pub fn discard<'r>(&mut self, runs: impl IntoIterator<Item = &'r FinishedRun>) -> Result<()> {
-        runs.into_iter().filter(|_| !self.keeps_iterations).try_for_each(|run| self.chain.discard(&run.id))
+        self.chain.discard_all(runs.into_iter().filter(|_| !self.keeps_iterations).map(|run| &*run.id))
     }
 }
 
@@ -181,9 +182,7 @@ impl SideRunner<'_, '_, '_, '_> {
 
     /// As [`ChainRunner::discard`].
     pub fn discard<'r>(&mut self, runs: impl IntoIterator<Item = &'r FinishedRun>) -> Result<()> {
-        runs.into_iter()
-            .filter(|_| !self.keeps_iterations)
-            .try_for_each(|run| self.side.chain().discard(&run.id))
+        self.side.chain().discard_all(runs.into_iter().filter(|_| !self.keeps_iterations).map(|run| &*run.id))
     }
 
     pub fn discard_iteration(&mut self, iteration: &Iteration, next: &Iteration) -> Result<()> {
@@ -210,20 +209,38 @@ pub fn digest_of_runs(folder: &Folder) -> Result<String> {
 
 /// Refuses the record of a finished study or comparison, which claims this digest, unless it is the folder's own.
 pub fn check_own(folder: &Folder, name: &str, digest: &str) -> Result<()> {
-    // Earlier builds listed no checksums.
-    if !folder.check_as_written(name.as_ref(), &folder.read(name)?.unwrap_or_default())? {
-        let path = folder.path().display();
-        ensure!(
-            digest_of_runs(folder)? == digest,
-            "in {path}, {name} describes other runs; `tidewarp resume {path}` mends it"
-        );
+    // Earlier builds listed no checksums, and the index may be lost.
+    if folder.check_as_written(name.as_ref(), &folder.read(name)?.unwrap_or_default())? {
+        return Ok(());
     }
+    let (told, path) = (Chain::digests_in(folder)?, folder.path().display());
+    // Release 0.7 noted no digest, and in a region its digest is not that of the runs.
+    let has_regions = || anyhow::Ok(Chain::names_in(folder)?.iter().any(|name| name.ends_with("-cordon")));
+    let is_own = told.iter().any(|it| it == digest)
+        || digest_of_runs(folder)? == digest
+        || told.is_empty() && has_regions()? && is_of_its_study(folder, name)?;
+    ensure!(is_own, "in {path}, {name} describes other runs; `tidewarp resume {path}` mends it");
     Ok(())
+}
+
+/// Whether the record of a comparison or a ranking names the study that its chain goes on from.
+fn is_of_its_study(folder: &Folder, name: &str) -> Result<bool> {
+    let terms = match Chain::purpose_in(folder)? {
+        Purpose::Comparison(comparison) => comparison.terms,
+        Purpose::Ranking(ranking) => ranking.terms,
+        Purpose::Study(_) | Purpose::Calibration(_) => return Ok(false),
+    };
+    Ok(folder.read_json::<serde_json::Value>(name)?.is_some_and(|it| it["study"] == *terms.study.digest))
 }
 
 impl Runner for ChainRunner<'_> {
     fn has_finished(&self, name: &str) -> bool {
         self.chain.has_finished(name)
+    }
+
+    /// Only a study goes on from such runs. Other work starts again.
+    fn is_inherited(&self, name: &str) -> bool {
+        self.chain.is_inherited(name)
     }
 
     fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {

@@ -133,6 +133,11 @@ impl StudyRecord {
         }
     }
 
+    /// The scenario for work that goes on from the study in this folder. It iterates afresh, so it follows the latest edition.
+    pub fn scenario_for_sequel(folder: &Folder) -> Result<Scenario> {
+        Ok(Scenario { model_version: Default::default(), ..Chain::scenario_in(folder)? })
+    }
+
     pub fn of_finished(folder: &Folder) -> Result<Self> {
         let path = folder.path().display();
         let record = folder.read_json::<Self>(Self::NAME).map_err(Exit::BadInput.mark())?;
@@ -299,7 +304,7 @@ impl Study {
         state: State,
         reason: Option<String>,
     ) -> Result<StudyRecord> {
-        runner.chain.save_runs()?;
+        runner.chain.save_runs_for(&runner.digest())?;
         let (last, provenance) = (history.last(), Provenance::of(runner.chain.scenario())?);
         let expansion = provenance.expansion();
         let last_of_all = last.filter(|_| state == State::Finished);

@@ -1,17 +1,36 @@
 //! A study with a deadline ends its iterations early enough for its last loading and its outputs.
 
 use anyhow::Result;
-use tidewarp::Chain;
+use tidewarp::{Chain, Folder};
 use tidewarp_assign::Iteration;
+use tidewarp_traffic::Edition;
 
 use crate::Purpose;
-use crate::study::Study;
+use crate::study::{Study, StudyRecord};
 use crate::time_left::Pace;
 
 impl Study {
-    /// With the user's own limit of iterations.
+    /// As a new study with the user's options would be, with no trace of the limits that this one has met.
     #[must_use]
-    pub fn without_deadline(&self) -> Self {
+    pub fn as_asked(&self) -> Self {
+        Self { earlier_limits: Vec::new(), ..self.without_deadline() }
+    }
+
+    /// Whether `assign` with the user's options would now make the study in this folder again.
+    pub fn would_recur(&self, folder: &Folder) -> Result<bool> {
+        let [own, latest] = [Chain::scenario_in(folder)?, StudyRecord::scenario_for_sequel(folder)?];
+        Ok(Edition::number_for(&own)? == Edition::number_for(&latest)?
+            && !Chain::is_inherited_in(folder)?
+            && !self.was_ever_cut_short()
+            && self.from.is_none())
+    }
+
+    pub(crate) fn was_ever_cut_short(&self) -> bool {
+        self.asked_iterations.is_some() || !self.earlier_limits.is_empty()
+    }
+
+    /// With the user's own limit of iterations.
+    pub(crate) fn without_deadline(&self) -> Self {
         let most_iterations = self.asked_iterations.unwrap_or(self.most_iterations);
         Self { most_iterations, asked_iterations: None, deadline_limit: None, ..self.clone() }
     }

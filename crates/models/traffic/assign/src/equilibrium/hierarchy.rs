@@ -11,7 +11,7 @@ use crate::iteration::FinishedRun;
 /// Contracts the roads for the run of this name to read, unless an earlier release has made that without.
 fn contract_for(runner: &mut dyn Runner, scenario: &Scenario, reader: &str) -> Result<Option<FinishedRun>> {
     let name = format!("{reader}-hierarchy");
-    let is_wanted = runner.has_finished(&name) || !runner.has_finished(reader);
+    let is_wanted = !runner.went_without(&name, reader);
     is_wanted.then(|| runner.run(&name, with(scenario, ["hierarchy={}".into()]), &[])).transpose()
 }
 

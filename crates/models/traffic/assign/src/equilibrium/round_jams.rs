@@ -86,10 +86,7 @@ impl Equilibrium {
                 self.aside = None;
                 Ok(None)
             }
-            // An earlier build may have gone on with all.
-            None if keeps_to_jams
-                && (runner.has_finished(&name("jams")) || !runner.has_finished(loading)) =>
-            {
+            None if keeps_to_jams && !runner.went_without(&name("jams"), loading) => {
                 let last = self.iterations.last().context("there is no loading to find jams in")?;
                 let key = format!("jams={{plans='{}',loading='{}'}}", self.plans.id, last.loading.id);
                 let jams =

@@ -29,6 +29,7 @@ use crate::claims::is_witness;
 use crate::hierarchy::Contracted;
 use crate::loaded::{Loaded, PlainTimes};
 use crate::loading::is_study_run;
+use crate::method::{EARLIER_METHOD, may_be_by_an_earlier_method};
 use crate::plans::{Plan, Plans, emit_route, planning_spec, scattered};
 use crate::proposals::{Offer, proposal_tables};
 use crate::region::Replay;
@@ -187,8 +188,9 @@ impl<N: BaseNetwork> Model for Replanning<N> {
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
         scenario.read(|root| {
             let (settings, keys) = (Settings::read(root)?, root.get("replanning"));
-            // A cluster may hold an unfinished run of an earlier release, which had this key.
-            keys.get("has_fans").or(false).flag()?;
+            if !keys.get("by_present_method").or(!may_be_by_an_earlier_method(scenario)).flag()? {
+                return Err(ScenarioError(EARLIER_METHOD.into()));
+            }
             Ok(Self {
                 roads: Roads::read(root, &settings)?,
                 plans: keys.get("plans").earlier_run()?,

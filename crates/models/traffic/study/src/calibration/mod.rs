@@ -47,6 +47,9 @@ pub struct Calibration {
     pub most_rounds: u32,
     /// How each round's equilibrium is found.
     pub asked: Study,
+    /// Whether that of the unchanged demand is found so too, since the study's own is not what `assign` would give now.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub studies_again: bool,
     pub study_folder: PathBuf,
     pub study: StudyRecord,
 }
@@ -102,12 +105,10 @@ impl Calibration {
                 _ => earlier_work::begin_again(&mut chain, had_finished)?,
             }
         }
-        let (mut runner, study) = (ChainRunner::new(chain, false), self.study.history.last());
-        let (scenario, last) =
-            (runner.chain.scenario().clone(), study.context("the study has no iteration")?);
-        for run in [&last.plans, &last.loading] {
-            runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
-        }
+        let mut runner = ChainRunner::new(chain, false);
+        let scenario = runner.chain.scenario().clone();
+        let studied = self.unchanged(&mut InRound(&mut runner, "0".into()), &scenario)?;
+        let last = &studied.0;
         let (counts, check_stop) = (&self.counts, runner.chain.stop_check());
         let (trips, [flow_factor, _]) = (Arc::new(ImportedTrips::of(&scenario)?), sample_factors(&scenario)?);
         let mut driven = Driven {
@@ -129,7 +130,6 @@ impl Calibration {
         let roads = roads_of(&demand.0)?;
         let (cells, roads_of_counts) =
             (Cells::new(&trips, &roads, counts), Vec::from_iter(counts.all.iter().map(road_draws(&roads))));
-        let studied = (last.clone(), self.study.converged || self.study.settled);
         let mut rounds = vec![judged(0, demand.0, vec![1.0; cells.all.len()], studied, modelled)];
         for number in 1..=self.most_rounds as usize {
             if runner.chain.has_worked() {
@@ -181,6 +181,23 @@ impl Calibration {
             }
         }
         outputs::save(self, &mut runner, &cells, &rounds, State::Finished)?.finish(runner.chain)
+    }
+
+    /// The equilibrium of the study's own demand, and whether it has settled.
+    fn unchanged(&self, runner: &mut InRound, scenario: &Scenario) -> Result<(Iteration, bool)> {
+        if self.studies_again {
+            note(format_args!(
+                "`assign` would not give this study now, so its routes are found again first."
+            ));
+            return self
+                .equilibrium(runner, scenario, |_| false)?
+                .context("a study needs one iteration at least");
+        }
+        let last = self.study.history.last().context("the study has no iteration")?;
+        for run in [&last.plans, &last.loading] {
+            runner.0.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
+        }
+        Ok((last.clone(), self.study.converged || self.study.settled))
     }
 
     /// As `assign` finds it, and whether it has settled. `None` if its first iteration is a false start.

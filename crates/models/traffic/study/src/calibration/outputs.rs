@@ -169,7 +169,7 @@ pub(super) fn save(
             .into()
     }));
 
-    runner.chain.save_runs()?;
+    runner.chain.save_runs_for(&record.digest)?;
     let folder = runner.chain.folder();
     record.write_validation(folder)?;
     folder.write(DEMAND, &demand_table(cells, after)?)?;

@@ -40,10 +40,11 @@ pub fn prepare_last_iteration(
     let replanning =
         if last.replanning == last.plans { plans.clone() } else { chain.fetch(&last.replanning.id)? };
     let (delays, check_stop) = (chain.fetch(&last.loading.id)?, chain.stop_check());
+    let digest = last.loading.digest.clone();
     Ok(move |folder: &Writer| {
         let last_loading = LastLoading::read(&loading, &delays)?;
         write_gap_sample(folder, &replanning)?;
-        last_loading.write(folder, &plans, skim_period_ms, &*check_stop)
+        last_loading.write(folder, (&plans, &digest), skim_period_ms, &*check_stop)
     })
 }
 
@@ -66,7 +67,7 @@ pub fn write_case(
     folder.reserve(&[], &Needs::default())?;
     // The empty name stands for the whole folder.
     folder.spare(Vec::from_iter(chain.had_finished().then(String::new)));
-    last_loading.write(&folder, &plans, skim_period_ms, &*chain.stop_check())
+    last_loading.write(&folder, (&plans, &last.loading.digest), skim_period_ms, &*chain.stop_check())
 }
 
 impl LastLoading {
@@ -116,14 +117,15 @@ impl LastLoading {
     fn write(
         &self,
         folder: &Writer,
-        plans: &EarlierRun,
+        (plans, digest): (&EarlierRun, &str),
         skim_period_ms: Option<Time>,
         check_stop: StopCheck,
     ) -> Result<()> {
         let of_trips = || {
             let census = Census::of(plans, self.roads.intersections, self.roads.span.start);
             let skims = || {
-                skim_period_ms.map_or(Ok(()), |ms| write_skims(folder, self, ms, &census.minutes, check_stop))
+                skim_period_ms
+                    .map_or(Ok(()), |ms| write_skims(folder, (self, digest), ms, &census.minutes, check_stop))
             };
             let (skims, routes) =
                 rayon::join(skims, || write_routes(folder, &self.router.graph, plans, &census));

@@ -9,6 +9,7 @@ mod ranked_travel;
 mod routes;
 mod skims;
 mod trip_sums;
+mod unfinished_skims;
 mod zones;
 
 pub use iterations::write_iterations;

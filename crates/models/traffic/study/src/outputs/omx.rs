@@ -1,5 +1,6 @@
 //! The Open Matrix format, version 0.2: square matrices in an HDF5 file.
 
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Result;
@@ -33,6 +34,11 @@ impl OmxFile {
         Ok(Self { data: file.create_group("data")?, file, zones: zones.len() as u64 })
     }
 
+    /// One that was written so, for its rows to be [copied](Matrix::copy_rows).
+    pub fn open(path: &Path) -> Result<H5File> {
+        Ok(H5File::open(path)?)
+    }
+
     /// Readers take only chunked datasets for matrices.
     pub fn add(&self, name: &str) -> Result<Matrix> {
         let matrix = self
@@ -41,7 +47,7 @@ impl OmxFile {
             .shape([self.zones; 2])
             .chunk(&[1, self.zones])
             .shuffle_deflate(DEFLATION);
-        Ok(Matrix(matrix.create(name)?))
+        Ok(Matrix(matrix.create(name)?, name.into()))
     }
 
     pub fn close(self) -> Result<()> {
@@ -50,7 +56,8 @@ impl OmxFile {
     }
 }
 
-pub struct Matrix(H5Dataset);
+/// With its name.
+pub struct Matrix(H5Dataset, String);
 
 impl Matrix {
     /// Shuffles and deflates a row, which any thread may do.
@@ -58,6 +65,12 @@ impl Matrix {
         let shuffled =
             (0..size_of::<f32>()).flat_map(|byte| values.clone().map(move |it| it.to_le_bytes()[byte]));
         Ok(apply_filters(&FilterPipeline::deflate(DEFLATION), &Vec::from_iter(shuffled))?)
+    }
+
+    /// Takes them, packed as they are, from its namesake in another file.
+    pub fn copy_rows(&self, from: &H5File, mut rows: Range<u64>) -> Result<()> {
+        let namesake = from.dataset(&format!("data/{}", self.1))?;
+        rows.try_for_each(|row| self.write_row(row, &namesake.read_chunk_raw_at(&[row, 0])?.0))
     }
 
     pub fn write_row(&self, row: u64, packed: &[u8]) -> Result<()> {

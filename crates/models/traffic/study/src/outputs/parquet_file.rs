@@ -10,9 +10,13 @@ use arrow_array::{ArrayRef, BooleanArray, Float32Array, Float64Array, Int64Array
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::column::writer::ColumnCloseResult;
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::SerializedFileWriter;
 use tidewarp_results::Writer;
+
+use crate::StopCheck;
 
 pub type Columns = Vec<(&'static str, ArrayRef)>;
 
@@ -139,6 +143,31 @@ impl LargeFile {
         let mut group = self.file.next_row_group()?;
         chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
         Ok(group.close().map(drop)?)
+    }
+
+    /// Appends the first so many of a file like it, encoded as they are.
+    pub fn copy_groups(&mut self, from: &Path, count: usize, check_stop: StopCheck) -> Result<()> {
+        let file = File::open(from)?;
+        let reader = ParquetMetaDataReader::new().with_page_index_policy(PageIndexPolicy::Optional);
+        let metadata = reader.parse_and_finish(&file)?;
+        let pages = metadata.page_index();
+        for (number, old) in metadata.row_groups().iter().enumerate().take(count) {
+            check_stop()?;
+            let mut group = self.file.next_row_group()?;
+            for (place, column) in old.columns().iter().enumerate() {
+                let chunk = ColumnCloseResult {
+                    bytes_written: column.compressed_size() as u64,
+                    rows_written: old.num_rows() as u64,
+                    metadata: column.clone(),
+                    bloom_filter: None,
+                    column_index: pages.and_then(|it| it.column_index(number, place)).cloned(),
+                    offset_index: pages.and_then(|it| it.offset_index(number, place)).cloned(),
+                };
+                group.append_column(&file, chunk)?;
+            }
+            group.close()?;
+        }
+        Ok(())
     }
 
     pub fn close(self) -> Result<()> {

@@ -140,7 +140,7 @@ pub(super) fn save(
         cpu_s: runner.chain.cpu_seconds(),
         core_hours: cases.trials.iter().map(|it| (it.project.name.clone(), it.cpu_s / 3600.0)).collect(),
     };
-    runner.chain.save_runs()?;
+    runner.chain.save_runs_for(&record.digest)?;
     let mut named = vec![(BASE.to_owned(), &cases.base[..])];
     for (index, project) in asked.projects.iter().enumerate() {
         let Some(Effort { area, .. }) = cases.effort(index) else { continue };

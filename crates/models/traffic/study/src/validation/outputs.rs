@@ -9,7 +9,6 @@ use tidewarp::{Exit, Folder, Time};
 use tidewarp_import::{as_text, csv_table};
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
-use tidewarp_results::Writer;
 
 use super::flows::Sum;
 use super::journeys::JourneyTime;
@@ -69,10 +68,15 @@ impl Validation {
             .try_for_each(|(name, bytes)| replace(study, name, |out| Ok(out.write_all(&bytes)?)).map(drop))
     }
 
-    /// For a study that goes on, since they are of its last loading.
-    pub(crate) fn remove_from(study: &Writer) -> Result<()> {
-        let names = if Self::is_in(study)? { &Self::FILES[..] } else { &[] };
-        Ok(names.iter().try_for_each(|name| study.remove(name))?)
+    /// The names of those tables, if it has.
+    pub(crate) fn files_in(study: &Folder) -> Result<Vec<String>> {
+        // Without an index, every name passes for the program's own.
+        let may_have_any = !study.index()?.inherited || Self::is_in(study)?;
+        let mut own = Vec::new();
+        for name in Self::FILES {
+            own.extend((may_have_any && study.has(name)? && study.owns(name)?).then(|| name.into()));
+        }
+        Ok(own)
     }
 
     /// A line for each criterion that could be judged.
