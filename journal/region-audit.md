@@ -26,6 +26,7 @@ On the 50 noisiest links, 20 hours were found twice in 20, and 100 hours 19 time
 - **We took a far queue that the region foresaw rightly for harmless.** An older test showed otherwise. A bypass emptied a queue just beyond a region, whose 215 hours the audit confirmed to within 2. The whole network gave 253, since trips that the region had left out were slowly moving into that queue.
   Each stood to gain only seconds, so the test of gains passed too. A changed queue beyond the region now counts by itself, as it did in the formula, but by the simulator's own times.
 - **The tests of chance were too eager.** Swapping the base and the project under some seeds makes placebos at no cost, and 16 of 144 raised an alarm. Asking for twice the largest of the other placebos left 3. We first let a placebo silence all the places, and so the chaos of one jam hid a small, sure change elsewhere. Stricter choices of places are now tried in turn, and those that are sure always count. With over five seeds, half are swapped, since a real effect outlasts the swap of one in ten.
+- **"Sure" was too easy.** Among 500 places that only swing, some place was sure by chance in 289 draws of 1,000, mostly for under an hour. Such a place must now be twice as sure as any in a placebo, or else stand out as a sum does, and 71 alarms were left. Asking two and a half times the placebos, and not twice, left 47. That has a price: a real 10 hours that swing by 10 are found in 67 draws of 200, where they were in 83. A sure half hour is still found in all.
 - **A region that has failed cannot check the next.** The step between them is large, and forced a further doubling and another audit. So both are drawn again, and the first time at the same reach.
 
 ## What it costs

@@ -95,6 +95,8 @@ def test_a_project_that_connects_trips_has_no_ratio(terms):
     study = office.study(period="07:00-08:00", accept=["demand"])
     office.write("causeway.toml", "[[add]]", "id = 'new'", "from = 'b'", "to = 'quay'", "length_m = 3000", "speed_kph = 60")
     tidewarp.compare(study, "causeway.toml", "out", iterations=2, **terms, **QUICK)
+    verdict = tidewarp.open("out").summary
+    assert verdict["trips_connected"] == 30 and abs(verdict["trips_project"] - 30 - verdict["trips_base"]) < 3
     appraisal = office.appraise("out", ["causeway"])
     assert appraisal.projects().npv.isna().all() and "trips that had none" in appraisal.report.read_text()
 

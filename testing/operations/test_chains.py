@@ -23,9 +23,9 @@ COMMANDS = {
 }
 
 
-def runs(folder):
+def runs(folder, key="digest"):
     record = folder / "chain-record.json"
-    return {run["name"]: run["digest"] for run in json.loads(record.read_text())["runs"]} if record.exists() else {}
+    return {run["name"]: run[key] for run in json.loads(record.read_text())["runs"]} if record.exists() else {}
 
 
 @pytest.fixture(params=COMMANDS)
@@ -77,11 +77,14 @@ def test_work_outlives_a_shutdown_of_every_agent_and_then_deadlines(site, work):
     time.sleep(0.5)
     cluster.start()
     # Eighteen deadlines, of 189 s in all, are enough unless other programs take the cores. Each further one must add a run.
-    # A ranking has its audits to make too, so the limit is twice that.
-    limit = Limit(2 * sum(range(2, 20)))
+    limit = Limit(sum(range(2, 20)))
     for seconds in itertools.count(2):
-        before = len(runs(site.folder / "out"))
-        assert site.run("resume", "out", "--deadline", f"{min(seconds, 19)}s", code=None).returncode in (0, 3)
+        finished = runs(site.folder / "out", "id")
+        before = len(finished)
+        ended = site.run("resume", "out", "--deadline", f"{min(seconds, 19)}s", code=None)
+        assert ended.returncode in (0, 3)
+        # A run that is made twice gets another id, or else the command says that its tables are made again.
+        assert finished.items() <= runs(site.folder / "out", "id").items() and "made again" not in ended.stderr, ended.stderr
         if json.loads(site.run("status", "out", "--json").stdout)["state"] == "finished":
             break
         has_time, has_added = not limit.has_run_out(), len(runs(site.folder / "out")) > before

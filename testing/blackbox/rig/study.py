@@ -6,7 +6,8 @@ from pathlib import Path
 
 from record import commands
 from record.history import now
-from record.run import wait_for
+from record.run import HANG_S, wait_for
+from record.spare_time import Limit
 
 from .small_runs import await_a_complete_list
 
@@ -14,6 +15,8 @@ SCENARIO = Path(__file__).resolve().parents[1] / "town.toml"
 OPTIONS = ["--set", "city.intersections=2500", "--set", "demand.trips=20_000", "--gap", 0, "--iterations", 8, "--no-report"]
 # Twice as many as the longest story's chain has.
 MOST_RUNS = 250
+# On crowded cores a sound chain makes a run in two seconds, so this many share the limit on a hang.
+RUNS_IN_A_LIMIT = 20
 EXACT = ("state", "digest", "iterations", "gap", "trips", "unfinished", "vehicle_hours")
 
 
@@ -50,9 +53,12 @@ class Study:
         def has_gone_on():
             return len(self.finished_runs()) > done or not self.thread.is_alive()
 
+        limit, counted = Limit(HANG_S), len(self.finished_runs())
         while self.thread.is_alive():
             done = len(self.finished_runs())
-            assert done <= MOST_RUNS, "the study goes on and on"
+            if done >= counted + RUNS_IN_A_LIMIT:
+                limit, counted = Limit(HANG_S), done
+            assert done <= MOST_RUNS and not limit.has_run_out(), "the study goes on and on"
             wait_for("a study to go on or end", has_gone_on)
 
     def record(self, kind):

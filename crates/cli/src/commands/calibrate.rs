@@ -34,7 +34,7 @@ pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = Folder::at(std::path::absolute(&options.dir)?);
     let study = StudyRecord::of_base(&folder).map_err(Exit::BadInput.mark())?;
     let (scenario, purpose) =
-        (StudyRecord::scenario_for_sequel(&folder)?, Chain::purpose_in::<Purpose>(&folder)?);
+        (StudyRecord::scenario_for_sequel(&folder)?, Chain::intact_purpose_in::<Purpose>(&folder)?);
     purpose.check_scenario(&folder)?;
     let Purpose::Study(asked) = purpose else {
         return Err(Exit::BadInput.because("the folder holds no study"));

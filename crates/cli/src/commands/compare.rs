@@ -48,10 +48,11 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     };
     let scaled = options.capacities.map(|factor| scale_capacities(&mut scenario, factor, &terms));
     scaled.transpose().map_err(Exit::BadInput.mark())?;
-    let skim_period_ms = match (options.skim_minutes, Chain::purpose_in(&Folder::at(&terms.study_folder))?) {
-        (None, Purpose::Study(study)) => study.skim_period_ms,
-        (minutes, _) => minutes.filter(|&minutes| minutes > 0).map(|minutes| u64::from(minutes) * 60_000),
-    };
+    let skim_period_ms =
+        match (options.skim_minutes, Chain::intact_purpose_in(&Folder::at(&terms.study_folder))?) {
+            (None, Purpose::Study(study)) => study.skim_period_ms,
+            (minutes, _) => minutes.filter(|&minutes| minutes > 0).map(|minutes| u64::from(minutes) * 60_000),
+        };
     let mut project = Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?;
     if let Some(path) = &options.project_demand {
         let own = OwnTrips::read(path, options.terms.base_demand.as_deref(), &mut project, &terms, &scenario)

@@ -59,16 +59,32 @@ impl Options {
         let Some(ranking) = Ranking::to_follow(&folder).map_err(Exit::BadInput.mark())? else {
             return Ok(None);
         };
+        // No `..`, so that a new option cannot be passed over here. `--elastic-minutes` requires another.
+        let Self {
+            dir: _,
+            seeds,
+            first_seed,
+            iterations,
+            region,
+            budget,
+            sample_only,
+            base_demand,
+            elasticity,
+            elastic_minutes: _,
+            keep_iterations,
+            count_iterations,
+        } = self;
         let given = [
-            ("seeds", self.seeds.is_some()),
-            ("first-seed", self.first_seed != 1),
-            ("iterations", self.iterations.is_some()),
-            ("region", self.region.is_some()),
-            ("budget", self.budget.is_some()),
-            ("elasticity", self.elasticity.is_some()),
-            ("sample-only", self.sample_only),
-            ("keep-iterations", self.keep_iterations),
-            ("count-iterations", self.count_iterations),
+            ("seeds", seeds.is_some()),
+            ("first-seed", *first_seed != 1),
+            ("iterations", iterations.is_some()),
+            ("region", region.is_some()),
+            ("budget", budget.is_some()),
+            ("base-demand", base_demand.is_some()),
+            ("elasticity", elasticity.is_some()),
+            ("sample-only", *sample_only),
+            ("keep-iterations", *keep_iterations),
+            ("count-iterations", *count_iterations),
         ];
         if let Some((option, _)) = given.iter().find(|(_, is_given)| *is_given) {
             return Err(Exit::BadInput.because(format!(

@@ -46,6 +46,23 @@ fn projects_come_in_their_order_on_paper_with_the_figures_of_compare() {
 }
 
 #[test]
+fn a_ranking_that_is_cancelled_before_a_project_has_figures_is_shown_and_goes_on() {
+    let rig = study();
+    let rank = "rank study close.toml widen.toml --seeds 2 --iterations 4";
+    rig.ok(&format!("{rank} --sequential --out calm"));
+    let mut command = rig.start_held(&format!("{rank} --workers 2 --out rough"), "seed-2-project-2-diversions");
+    rig.ok("cancel rough");
+    command.exits_with(3);
+    rig.release();
+    let status = rig.status("rough");
+    assert!(status["state"] == "stopped" && status["projects"][1].get("effect").is_none(), "{status}");
+    for command in ["status", "report", "resume"] {
+        rig.ok(&format!("{command} rough"));
+    }
+    assert_eq!(rig.json("rough/ranking.json")["projects"], rig.json("calm/ranking.json")["projects"]);
+}
+
+#[test]
 fn a_ranking_is_the_same_on_workers_after_a_cancel_and_a_kill() {
     let rig = study();
     let rank = "rank study close.toml widen.toml --seeds 2 --iterations 4";

@@ -11,7 +11,8 @@ use crate::rig::Rig;
 use crate::samples::{files, unpack};
 
 const ALONE: &str = "--sequential --no-report";
-const OBSERVED: &str = "assign town/scenario.toml --counts town/counts.csv --journeys town/journeys.csv --gap 0";
+const OBSERVED: &str =
+    "assign town/scenario.toml --counts town/counts.csv --journeys town/journeys.csv --gap 0";
 /// Each kind of work on a study, with a run near its end.
 const WORK: [(&str, &str); 3] = [
     ("calibrate study --counts town/counts.csv --rounds 1", "round-1-counts"),
@@ -56,7 +57,8 @@ fn a_study_that_is_made_again_or_taken_further_keeps_nothing_of_its_old_loading(
         history.iter().for_each(|options| drop(rig.ok(&format!("resume {out} {options}"))));
         assert_nothing_is_stale(&rig, &out);
         assert!(rig.path(&out).join("set-aside/validation.csv").exists());
-        let [own, fresh] = [&*out, "fresh"].map(|it| rig.json(&format!("{it}/chain-record.json"))["purpose"].take());
+        let [own, fresh] =
+            [&*out, "fresh"].map(|it| rig.json(&format!("{it}/chain-record.json"))["purpose"].take());
         assert!(number == 0 || own == fresh, "it has not forgotten its old limits: {own}");
     }
 }
@@ -134,7 +136,9 @@ fn a_results_folder_whose_request_is_damaged_is_mended_or_made_again() {
 fn finished_work_is_mended_without_its_cluster_or_its_credentials() {
     let rig = town();
     let machines = Machines::start(&rig);
-    for (line, out) in [("assign town/scenario.toml --iterations 1", "far-study"), (WORK[1].0, "far-comparison")] {
+    for (line, out) in
+        [("assign town/scenario.toml --iterations 1", "far-study"), (WORK[1].0, "far-comparison")]
+    {
         rig.ok(&format!("{line} --no-report {} --out {out}", machines.through(0)));
     }
     drop(machines);
@@ -201,4 +205,68 @@ fn short_nights_add_up_to_the_skims() {
     }
     assert!(!rig.path("nights/unfinished-skims").exists());
     rig.ok("verify nights");
+}
+
+/// Changes the digit after the last place where a file has this text.
+fn decay(rig: &Rig, name: &str, before: &str) {
+    let mut bytes = fs::read(rig.path(name)).unwrap();
+    let from = String::from_utf8_lossy(&bytes).rfind(before).unwrap() + before.len();
+    *bytes[from..].iter_mut().filter(|byte| byte.is_ascii_digit()).nth(1).unwrap() ^= 1;
+    fs::write(rig.path(name), bytes).unwrap();
+}
+
+#[test]
+fn no_figure_is_made_of_a_record_that_has_decayed() {
+    let rig = town();
+    rig.ok(&format!("{} {ALONE} --out board", WORK[2].0));
+    let compare = |out: &str| {
+        rig.ok(&format!("compare board --project town/project.toml {ALONE} --out {out}"));
+        rig.json(&format!("{out}/comparison.json"))["vehicle_hours_saved"].take()
+    };
+    let (right, ranked) = (compare("right"), rig.json("board/ranking.json")["projects"].take());
+    rig.copy("board", "terms");
+    let record = fs::read_to_string(rig.path("board/chain-record.json")).unwrap();
+    let last_loading = &record[record.rfind("-loading\"").unwrap() - 24..];
+    decay(&rig, "board/chain-record.json", &last_loading[..last_loading.find("\"travel_ms\"").unwrap()]);
+    assert_eq!(compare("came"), right);
+    rig.refuses("resume board", "--recompute");
+    rig.ok("resume board --recompute --no-report");
+    assert_eq!(rig.json("board/ranking.json")["projects"], ranked);
+
+    decay(&rig, "terms/chain-record.json", "\"free_flow_ms\"");
+    for line in ["resume terms --recompute", "compare terms --project town/project.toml --out out"] {
+        rig.refuses(line, "another --out");
+    }
+}
+
+#[test]
+fn a_request_or_inputs_that_have_decayed_are_mended() {
+    let rig = town();
+    rig.ok(&format!("{} {ALONE} --out bridge", WORK[1].0));
+    let labels = fs::read(rig.path("bridge/project/links.csv")).unwrap();
+    decay(&rig, "bridge/project/run.json", "free_flow_ms");
+    rig.ok("resume bridge --no-report");
+    assert!(fs::read(rig.path("bridge/project/links.csv")).unwrap() == labels);
+    rig.ok("verify bridge");
+
+    // With neither a checksum nor a fingerprint.
+    let inputs = rig.path("study/final/scenario-files.bin");
+    let sound = fs::read(&inputs).unwrap();
+    fs::remove_file(rig.path("study/final/index.json")).unwrap();
+    rig.edit("study/final/summary.json", |it| it["scenario_fingerprint"] = serde_json::Value::Null);
+    let mut damaged = sound.clone();
+    damaged[sound.len() / 4] ^= 1;
+    fs::write(&inputs, damaged).unwrap();
+    rig.ok("resume study --no-report");
+    assert!(fs::read(&inputs).unwrap() == sound);
+}
+
+#[test]
+fn nothing_goes_on_from_a_ranking_that_an_earlier_release_began() {
+    let rig = Rig::new();
+    unpack("211d5a8e", &rig.path("."));
+    for (out, options) in [("ranking-stopped", ""), ("ranking", "--recompute")] {
+        rig.ok(&format!("resume {out} {options} --no-report"));
+        rig.refuses(&format!("compare {out} --project project.toml --out out"), "give its study instead");
+    }
 }

@@ -52,6 +52,24 @@ impl Rig {
         let mut json = self.json(name);
         change(&mut json);
         self.write(name, &json.to_string());
+        if name.ends_with("chain-record.json") {
+            self.vouch_for(name);
+        }
+    }
+
+    /// Has its folder's checksums list a file as it now is, to stand for a build that wrote it so.
+    fn vouch_for(&self, path: &str) {
+        let (folder, name) = path.rsplit_once('/').unwrap();
+        let (index, bytes) = (format!("{folder}/index.json"), fs::read(self.path(path)).unwrap());
+        if self.json(&index)["files"][name].is_array() {
+            let version = serde_json::json!([{ "crc32": crc32fast::hash(&bytes), "bytes": bytes.len() }]);
+            self.edit(&index, |it| it["files"][name] = version);
+        }
+        let checksums = format!("{folder}/.tidewarp-checksums");
+        if let Ok(list) = fs::read_to_string(self.path(&checksums)) {
+            let others = list.split_inclusive('\n').filter(|line| !line.contains(name));
+            self.write(&checksums, &String::from_iter(others));
+        }
     }
 
     /// Changes the overrides in a `run.json` or a `chain.json`, to stand for a build that read them otherwise. Such a
@@ -62,6 +80,7 @@ impl Rig {
         if name == Folder::CHAIN {
             return self.edit(&format!("{folder}/chain-record.json"), |it| it["scenario"] = Value::Null);
         }
+        self.vouch_for(request);
         if self.path(folder).join(Folder::SUMMARY).exists() {
             self.edit(&format!("{folder}/summary.json"), |it| it["scenario_fingerprint"] = Value::Null);
         }

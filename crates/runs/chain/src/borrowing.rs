@@ -33,7 +33,7 @@ impl Chain<'_> {
             let mut own = record.runs.iter().filter(|entry| !entry.name.starts_with(ADOPTED));
             record.scenario == self.record.scenario && own.all(|it| it.maker.as_ref() == Some(&self.maker))
         };
-        match Record::load(&folder).ok().filter(is_alike) {
+        match Record::load_intact(&folder).ok().filter(is_alike) {
             Some(record) => {
                 note(format_args!("The runs that {} has finished are taken over.", folder.path().display()));
                 self.lender = Some(Lender { folder, record });

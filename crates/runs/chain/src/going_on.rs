@@ -27,6 +27,7 @@ impl Chain<'_> {
     /// Replaces what the chain is for. A new chain with this purpose must make the runs that this one has finished.
     pub fn amend_purpose(&mut self, purpose: &impl Serialize) -> anyhow::Result<()> {
         self.record.purpose = serde_json::to_value(purpose)?;
+        self.record.hash_purpose();
         self.save()
     }
 

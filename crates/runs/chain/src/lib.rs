@@ -174,14 +174,16 @@ impl<'a> Chain<'a> {
     ) -> anyhow::Result<Self> {
         let (outputs, needs) = (outputs.names.clone(), needs(outputs, &request.engine, &report));
         let folder = Writer::create_for(out, &[], &needs).map_err(Exit::BadInput.mark())?;
-        let record = Record {
+        let mut record = Record {
             purpose,
+            begun_by: record::METHOD,
             scenario: Some(request.fingerprint()),
             nonce: fresh_nonce(),
             home: Some(custody::identity_of(&folder)?),
             is_small,
             ..Record::default()
         };
+        record.hash_purpose();
         folder.write_json(RECORD, &record)?;
         request.save_as(&folder, Folder::CHAIN, Vec::new())?;
         Self::open(folder, outputs, request, record, access, report, models)
@@ -196,7 +198,10 @@ impl<'a> Chain<'a> {
         report: AfterRun,
         models: &'a ModelSet,
     ) -> anyhow::Result<Self> {
-        let record = Record::load(&folder)?;
+        let record = match Record::load(&folder)? {
+            record if resumption.recompute && record.has_intact_purpose() => record,
+            _ => Record::load_intact(&folder)?,
+        };
         let needs = needs(Needs { names: outputs.clone(), ..Needs::default() }, &request.engine, &report);
         folder.reserve(&[], &needs).map_err(Exit::BadInput.mark())?;
         let mut chain = Self::open(folder, outputs, request, record, access, report, models)?;
@@ -272,6 +277,13 @@ impl<'a> Chain<'a> {
         serde_json::from_value(Record::load(folder)?.purpose).map_err(Exit::BadInput.mark())
     }
 
+    /// The same for work that goes on from a finished chain, and takes its terms over.
+    pub fn intact_purpose_in<T: DeserializeOwned>(folder: &Folder) -> anyhow::Result<T> {
+        let record = Record::load(folder)?;
+        let record = if record.has_intact_purpose() { record } else { Record::load_intact(folder)? };
+        serde_json::from_value(record.purpose).map_err(Exit::BadInput.mark())
+    }
+
     /// What it is for now, which its folder may not yet say.
     pub fn purpose<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
         T::deserialize(&self.record.purpose).map_err(Exit::BadInput.mark())
@@ -288,7 +300,12 @@ impl<'a> Chain<'a> {
         Ok(Record::load(folder)?.runs.into_iter().map(|entry| entry.name).collect())
     }
 
-    /// Whether an earlier release began the chain in this folder.
+    /// Whether an earlier release began the chain in this folder, even if all its runs have been made again since.
+    pub fn was_begun_earlier_in(folder: &Folder) -> anyhow::Result<bool> {
+        Ok(Record::load(folder)?.begun_by < record::METHOD)
+    }
+
+    /// Whether such a release made any of its runs.
     pub fn is_inherited_in(folder: &Folder) -> anyhow::Result<bool> {
         Ok(Record::load(folder)?.runs.iter().any(|entry| entry.is_inherited()))
     }

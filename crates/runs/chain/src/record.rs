@@ -57,6 +57,12 @@ impl ChainedRun {
 pub struct Record {
     #[serde(deserialize_with = "super::exact_json::deserialize")]
     pub purpose: Value,
+    /// Of that, so that the work can start again though the rest is damaged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purpose_hash: Option<String>,
+    /// The [`METHOD`] of the build that read the user's files into it, and chose the edition. Starting again changes neither.
+    #[serde(default)]
+    pub begun_by: u32,
     /// The fingerprint of the scenario that it is a record of. Earlier builds noted none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scenario: Option<String>,
@@ -158,6 +164,35 @@ impl Record {
         checked.with_context(|| format!("{path}/{RECORD}")).map_err(Exit::BadInput.mark())?;
         folder.check_no_links(COPIES).map_err(Exit::BadInput.mark())?;
         Ok(record)
+    }
+
+    /// The same for whoever makes figures of it, and so must refuse one that is not as it was written. No command may be changing it.
+    pub fn load_intact(folder: &Folder) -> anyhow::Result<Self> {
+        let record = Self::load(folder)?;
+        let Err(flaw) = folder.check_as_written(RECORD.as_ref(), &folder.read(RECORD)?.unwrap_or_default())
+        else {
+            return Ok(record);
+        };
+        let cure = match record.has_intact_purpose() {
+            true => format!(
+                "`tidewarp resume --recompute {}` starts again from the first run",
+                folder.path().display()
+            ),
+            false => "give its command again, with another --out".into(),
+        };
+        Err(Exit::BadInput.because(format!("{flaw}; put back a copy, or {cure}")))
+    }
+
+    pub fn hash_purpose(&mut self) {
+        self.purpose_hash = Some(self.hash_of_purpose());
+    }
+
+    pub fn has_intact_purpose(&self) -> bool {
+        self.purpose_hash == Some(self.hash_of_purpose())
+    }
+
+    fn hash_of_purpose(&self) -> String {
+        hex(xxh3_64_with_seed(self.purpose.to_string().as_bytes(), self.begun_by.into()))
     }
 
     /// A finished chain has every copy that it notes. An unfinished one may have been killed while it discarded some.

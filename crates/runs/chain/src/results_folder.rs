@@ -11,11 +11,11 @@ use tidewarp_run::hooks::Reviewer;
 use tidewarp_run::outlook::shown;
 use tidewarp_run::progress::note;
 use tidewarp_run::report::set_aside_stale_report;
-use tidewarp_run::request::{FILES, Request, has_damaged_files};
+use tidewarp_run::request::{FILES, Request, has_damaged_files, is_request_changed};
 use tidewarp_run::{Task, Venue, sequential};
 use tidewarp_web::report::Run;
 
-use crate::record::{Place, has_results};
+use crate::record::{Attachments, Place, has_results};
 use crate::{Chain, ChainedRun};
 
 impl Chain<'_> {
@@ -44,12 +44,16 @@ impl Chain<'_> {
             || has_damaged_files(&self.folder.within(name))?)
     }
 
-    /// Whether a results folder that the chain has made has a request that cannot be read. It is then nobody else's run.
+    /// Whether a results folder that the chain has made has a request that cannot be read, or is not as it was written. It is then nobody else's run.
     fn has_damaged_request(&self, name: &str) -> anyhow::Result<bool> {
         self.folder.check_no_links(name).and(self.folder.check_free(name)).map_err(Exit::BadInput.mark())?;
         let folder = self.folder.within(name);
         folder.version_of(Folder::REQUEST).map_err(Exit::BadInput.mark())?;
-        Ok(folder.read(Folder::REQUEST)?.is_some_and(|it| serde_json::from_slice::<Request>(&it).is_err()))
+        let is_unreadable = |bytes: Vec<u8>| serde_json::from_slice::<Request>(&bytes).is_err();
+        // A single run has a fingerprint there, and may have been put in the place of the chain's.
+        let is_chains = folder.is_of_scenario("")?.is_none();
+        Ok(is_chains
+            && (folder.read(Folder::REQUEST)?.is_some_and(is_unreadable) || is_request_changed(&folder)))
     }
 
     /// Refuses anyone else's run among the outputs that are about to be set aside.
@@ -102,7 +106,8 @@ impl Chain<'_> {
         Ok(())
     }
 
-    /// The same for a finished run whose index is lost, by the fingerprint in its summary.
+    /// The same for a finished run whose index is lost, by the fingerprint in its summary. With none, the chain's own copies of
+    /// the runs that it names show what its inputs were.
     fn mend_unlisted_inputs(&self, name: &str, scenario: &Scenario, inputs: &[&str]) -> anyhow::Result<()> {
         let folder = self.folder.within(name);
         let right_files = || {
@@ -111,11 +116,18 @@ impl Chain<'_> {
             if folder.check_as_written(FILES.as_ref(), &present).ok()? {
                 return None;
             }
-            let noted = folder.summary().ok()??.scenario_fingerprint?;
+            let noted = folder.summary().ok()?.and_then(|summary| summary.scenario_fingerprint);
             let mut request = folder.read_json::<Request>(Folder::REQUEST).ok()??;
-            request.scenario.files = self.with_attachments(scenario.clone(), inputs).ok()?.files;
+            let is_named = |id: &&str| request.scenario.overrides.iter().any(|it| it.contains(id));
+            let inputs = Vec::from_iter(inputs.iter().copied().filter(is_named));
+            request.scenario.files = self.with_attachments(scenario.clone(), &inputs).ok()?.files;
             let files = postcard::to_stdvec(&request.scenario.files).ok()?;
-            (files != present && request.fingerprint() == noted).then_some(files)
+            // Another build may have given it other files besides, and damage adds or drops none.
+            let is_damaged =
+                || files.len() == present.len() || postcard::from_bytes::<Attachments>(&present).is_err();
+            let is_right =
+                noted.map_or_else(|| !inputs.is_empty() && is_damaged(), |it| it == request.fingerprint());
+            (files != present && is_right).then_some(files)
         };
         if self.has_finished(name)
             && folder.place(FILES).is_file()

@@ -134,3 +134,57 @@ fn those_who_wait_at_a_far_arrow_are_in_the_region() {
     let (truth, region) = with_far_arrow(&onward, &trips);
     assert!(truth > 20.0 && region["region"]["minutes"] == 16, "{truth} in {}", region["region"]);
 }
+
+/// A grid of two-way roads with near ties everywhere. Each road has its ends, its kilometres, its capacity and its toll.
+fn grid_of_near_ties() -> Rig {
+    const ROADS: &str = "00:10:2:600:0 00:01:1:1800:1 01:11:6:1800:0 01:02:1:1800:0 02:12:6:1800:0 10:20:6:1800:0 \
+        10:11:1:1800:0 11:21:1:600:0 11:12:6:900:0 12:22:1:900:1 20:30:6:900:0 20:21:2:900:1 21:31:4:600:0 \
+        21:22:1:900:0 22:32:1:1800:0 30:40:2:1800:0 30:31:6:1800:0 31:41:6:900:0 31:32:6:900:0 32:42:4:600:1 \
+        40:50:1:900:0 40:41:4:1800:0 41:51:6:600:0 41:42:6:900:0 42:52:2:600:0 50:60:2:1800:0 50:51:4:1800:0 \
+        51:61:1:1800:0 51:52:2:1800:0 52:62:6:1800:0 60:70:6:1800:0 60:61:6:1800:0 61:71:4:1800:0 \
+        61:62:2:900:0 62:72:1:1800:0 70:71:1:600:0 71:72:6:600:0";
+    const TRIPS: &str = "10:42:100:car 20:30:200:truck 11:72:300:car 31:61:100:car 21:61:100:car 02:32:100:truck \
+        30:40:200:car 00:61:300:truck 52:70:300:truck 40:62:300:car 32:62:200:car 50:70:100:car \
+        00:71:200:truck 12:51:100:car";
+    let (rig, fields) = (network(&[], &[]), |row: &'static str| Vec::from_iter(row.split(':')));
+    let nodes = (0..8).flat_map(|x| (0..3).map(move |y| format!("p{x}{y}")));
+    write_table(&rig, "node", "node_id", nodes.chain((0..=12).map(|at| format!("r{at}"))));
+    let links = ROADS.split(' ').map(fields).flat_map(|it| {
+        [[it[0], it[1]], [it[1], it[0]]].map(|[from, to]| format!("p{from}-p{to},p{from},p{to},{}000,{},{},1,60", it[2], it[3], it[4]))
+    });
+    let other = (0..12).map(|at| format!("r{at},r{at},r{},100,2000,0,6,60", at + 1));
+    write_table(&rig, "link", "link_id,from_node_id,to_node_id,length,capacity,toll,lanes,free_speed", links.chain(other));
+    let trips = TRIPS.split(' ').map(fields).map(|it| format!("p{},p{},{},{},07:00-07:45", it[0], it[1], it[2], it[3]));
+    let trips = trips.chain(["r0,r12,1500,car,07:00-08:00".into()]);
+    write_table(&rig, "demand", "o_node_id,d_node_id,volume,mode,period", trips);
+    rig.write("files/use_definition.csv", "use,persons_per_vehicle,pce\ncar,1,1\ntruck,1,1\n");
+    rig.ok("import gmns files --capacity-per lane --capacity-scale 1 --accept demand --accept capacities --vot 20 --out roads");
+    rig.assign("--no-report --skim-minutes 0", "study");
+    rig
+}
+
+/// The replay of one far link is out by a twentieth of the effect, and the drivers who answer that make it a third.
+#[test]
+fn a_small_sure_error_that_tips_near_ties_has_the_region_drawn_again() {
+    let rig = grid_of_near_ties();
+    rig.write("project.toml", "[[close]]\nlinks = ['p22-p32']");
+    let [whole, region] = [0, 3].map(|minutes| {
+        let terms = "--seeds 5 --iterations 10 --sequential --no-report";
+        rig.ok(&format!("compare study --project project.toml {terms} --region {minutes} --out {minutes}"));
+        rig.json(&format!("{minutes}/comparison.json"))["vehicle_hours_saved"]["mean"].as_f64().unwrap()
+    });
+    assert!((region / whole - 1.0).abs() < 0.05, "{region} for {whole}");
+}
+
+#[test]
+fn the_region_of_a_project_with_no_effect_is_not_doubled() {
+    let links = [("OX", 3000, 2, 1800), ("XY", 1000, 1, 1200), ("YD", 3000, 2, 1800), ("SX", 3000, 2, 1800)];
+    let rig = roads(&links, &[("OD", 900, "car", "07:00-08:00"), ("SD", 600, "car", "07:00-08:00")]);
+    rig.ok("import gmns files --capacity-per lane --capacity-scale 1 --accept demand --accept capacities --out roads");
+    rig.assign("--no-report --skim-minutes 0", "study");
+    // Those who come a little sooner only queue for longer.
+    rig.write("project.toml", "[[change]]\nlinks = ['SX']\nspeed_kph = 60.001");
+    let said = rig.start(&format!("compare study --project project.toml {TERMS} --region 2 --out out")).exits_with(0).stderr;
+    let verdict = rig.json("out/comparison.json");
+    assert!(verdict["effect"] == "none" && verdict["settled"] == true && verdict["region"]["minutes"] == 2, "{said}");
+}

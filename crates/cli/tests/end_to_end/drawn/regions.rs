@@ -265,4 +265,7 @@ fn it_finds_that_a_widening_only_moves_its_queue_to_many_far_ones() {
     });
     let saved = [&region, &whole].map(|it| &it["vehicle_hours_saved"]);
     assert!(region["effect"] == "unknown" || agrees(&region, &whole), "{} for {}", saved[0], saved[1]);
+    // Only the budget may keep it from a verdict.
+    rig.ok("compare study --project project.toml --seeds 2 --iterations 10 --region 2 --sequential --no-report --out free");
+    assert!(whole["effect"] != "unknown" && agrees(&rig.json("free/comparison.json"), &whole));
 }

@@ -18,7 +18,8 @@ fn four_times_the_iterations_leave_the_hours_within_their_margin() {
             [|dice: &mut Rng| draw(dice, true), draw_merge, draw_arrow, draw_grid][seed as usize % 4](dice);
         let study = rig.assign(PLAINLY, "study");
         let (margin, iterations) = (study["vehicle_hours_margin"].as_f64().unwrap(), &study["iterations"]);
-        assert!(study["settled"] == false || margin < 0.02 * hours(&study), "{seed}: {margin}");
+        let of_gap = hours(&study) * study["gap"].as_f64().map(|gap| gap / (1.0 + gap)).unwrap();
+        assert!(study["settled"] == false || margin - of_gap < 0.02 * hours(&study), "{seed}: {margin}");
         rig.ok(&format!(
             "resume study --no-report --gap 0 --iterations {}",
             4 * iterations.as_u64().unwrap()
@@ -70,10 +71,25 @@ fn a_study_whose_gap_stalls_ends_on_level_hours_and_says_so() {
         "{study}"
     );
     assert!(true_gap(&rig) < study["gap"].as_f64().unwrap() + 0.005, "{}", true_gap(&rig));
+    // Drivers who each took the really fastest route took 511.3 hours.
+    assert!((hours(&study) - 511.3).abs() < study["vehicle_hours_margin"].as_f64().unwrap(), "{}", hours(&study));
     let status = rig.ok("status study");
     assert!(status.contains("levelled off") && status.contains(" ± "), "{status}");
     rig.start("resume study --iterations 99").exits_with(0).says("only --gap 0");
     assert_eq!(rig.json("study/study.json")["digest"], study["digest"]);
+}
+
+/// Each of the 2,205 trips drives its last kilometre in half the time, beyond all the queues.
+#[test]
+fn a_verdict_on_a_stalled_gap_holds_the_effect_on_paper() {
+    let rig = overloaded_lit_fork();
+    rig.assign(&format!("{PLAINLY} --gap 0.1%"), "study");
+    rig.write("project.toml", "[[change]]\nlinks = ['MD']\nspeed_kph = 120");
+    rig.ok("compare study --project project.toml --sequential --no-report --out out");
+    let verdict = rig.json("out/comparison.json");
+    let [low, high] = ["low", "high"].map(|end| verdict["vehicle_hours_saved"][end].as_f64().unwrap());
+    assert!(verdict["effect"] == "saves" && (low..high).contains(&(2205.0 / 120.0)), "{low} to {high}");
+    assert!(verdict["warnings"].to_string().contains("the gap has stopped falling"), "{}", verdict["warnings"]);
 }
 
 #[test]
@@ -103,5 +119,6 @@ fn forks_in_a_row_with_narrow_merges_end_on_level_hours() {
     rig.import("--accept demand");
     let study = rig.assign(PLAINLY, "study");
     assert!(study["ending"] == "level" && (hours(&study) / 795.0 - 1.0).abs() < 0.02, "{}", hours(&study));
+    assert!((hours(&study) - 795.0).abs() < study["vehicle_hours_margin"].as_f64().unwrap(), "{}", hours(&study));
     assert!(study["warnings"].to_string().contains("way round has room"), "{}", study["warnings"]);
 }

@@ -327,6 +327,7 @@ fn so_has_one_in_a_grid_with_arrows() {
         let study = rig.assign("--set end=18:00 --no-report --skim-minutes 0", "study");
         let gap = true_gap(&rig);
         assert!(gap <= 0.02, "{seed}: a true gap of {gap:.4}");
+        println!("GRID {seed} {}", study["ending"]);
         study["settled"] == true
     });
     let count = have_settled.iter().filter(|&&has_settled| has_settled).count();

@@ -74,8 +74,14 @@ impl Trend {
         }
     }
 
-    /// How far from the last iteration's hours those of four times as many may lie. One iteration cannot tell.
-    pub fn hours_margin(&self) -> Option<f64> {
+    /// How far from a study's last hours those of four times as many iterations, or those of the equilibrium, may lie. Hours that
+    /// stand still can be out by what drivers could still save, and may yet creep by that.
+    pub fn margin_of(iterations: &[Iteration]) -> Option<f64> {
+        Some(Self::of(iterations).hours_margin()? + iterations.last()?.excess_hours())
+    }
+
+    /// The part of that which their own course shows. One iteration cannot tell.
+    fn hours_margin(&self) -> Option<f64> {
         let count = self.hours.len();
         let recent = (count - count / RECENT_PART).max(2)..=count;
         recent.map(|count| self.margins_after(count).iter().sum()).reduce(f64::max)

@@ -43,6 +43,8 @@ pub struct Zeros {
     pub classes: Vec<Class>,
     /// The name of a class, and a time in all or part of which it has none. `None` stands for any.
     pub periods: Vec<(Option<String>, Option<Period>)>,
+    /// What each of the times in the last table's rows stands for.
+    pub hours: std::collections::BTreeMap<String, Period>,
     /// Whether its rows are trips or moments, so that a time with no row may simply have no trips.
     pub are_left_out: bool,
 }

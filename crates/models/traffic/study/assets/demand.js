@@ -21,13 +21,18 @@ function demandInWords({ demand }) {
   return demand?.kind === "given" ? `the trips of ${demand.file}` : "fixed demand";
 }
 
-function inducedTrips({ trips_base: base, trips_project: project }) {
+// Those of both cases, without the trips that only the project gives a way.
+const comparableTrips = (verdict) => [verdict.trips_base, verdict.trips_project - (verdict.trips_connected ?? 0)];
+
+function inducedTrips(verdict) {
+  const [base, project] = comparableTrips(verdict);
   return withRemark(signedFigure(project - base), `${format.count(Math.round(base))} → ${format.count(Math.round(project))}`);
 }
 
 function showDemand(verdict) {
   if (!demandResponds(verdict)) return;
-  const { trips_base: base, trips_project: project, surplus, surplus_hours: hours, seeds, iterations } = verdict;
+  const { surplus, surplus_hours: hours, seeds, iterations } = verdict;
+  const [base, project] = comparableTrips(verdict);
   byId("study-figures").append(
     figure("Induced trips", signedFigure(Math.round(project - base)), `${format.percent(Math.abs(project - base) / base || 0)} of ${format.count(Math.round(base))}, with ${demandInWords(verdict)}`),
     figure("Travellers' surplus", `${signedFigure(hours.mean)} hours`, `${signedFigure(surplus.existing_hours)} to existing trips, ${signedFigure(surplus.new_hours)} to new ones`),

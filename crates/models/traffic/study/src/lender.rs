@@ -26,7 +26,7 @@ impl Lender {
     pub fn open(path: &Path, scenario: &Scenario, project: Option<&Project>) -> Result<Self> {
         let folder = Folder::at(std::path::absolute(path)?);
         let (mut study, its) = (StudyRecord::of_finished(&folder)?, Chain::scenario_in(&folder)?);
-        let purpose = Chain::purpose_in::<Purpose>(&folder)?;
+        let purpose = Chain::intact_purpose_in::<Purpose>(&folder)?;
         purpose.check_scenario(&folder)?;
         if let Purpose::Study(Study { project: Some(its), .. }) = &purpose
             && added_links(its).any(|link| !project.into_iter().flat_map(added_links).any(|own| own == link))

@@ -13,8 +13,8 @@ use crate::runner::{Overseer, SideRunner};
 
 /// A region with more than this share of the links that are driven costs more than the whole network, once it is checked.
 const MOST_SHARE: f64 = 0.75;
-/// The strained places that the next region leaves out may add up to this share of the effect.
-const SLIGHT_SHARE: f64 = 0.02;
+/// The strained places that a region leaves out may add up to this share of the effect.
+pub const SLIGHT_SHARE: f64 = 0.02;
 
 /// A region, or the whole network, with a project's branches there by seed.
 #[derive(Default)]

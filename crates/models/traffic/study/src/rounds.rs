@@ -14,7 +14,6 @@ use crate::interval::Interval;
 use crate::margins::Lever;
 use crate::regions::{Area, Opening, Region};
 use crate::runner::Overseer;
-use crate::standing::Cause;
 use crate::terms::{AUDIT_WORK, Effort};
 use crate::verdict::Verdict;
 
@@ -184,7 +183,7 @@ impl<'a> Cases<'a> {
         let (title, Effort { area, seeds, iterations }) = (&trial.project.name, trial.wanted);
         match (lever, &trial.stage, &trial.areas[area].region) {
             (Lever::Reach, Stage::Resting(verdict), Some(Region { extent, .. })) => {
-                let has_failed = verdict.doubts.iter().any(|doubt| doubt.cause == Cause::FarBottleneck);
+                let has_failed = verdict.is_strained;
                 if has_failed {
                     note(format_args!(
                         "`{title}` has another effect among all the trips, so its region is drawn again"

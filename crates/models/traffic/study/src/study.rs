@@ -279,7 +279,9 @@ impl Study {
                 iterations_left(history, self.goal, self.most_iterations),
             ),
         };
-        let figures = [("gap", trend.gaps().last().copied()), ("margin of the hours", trend.margin_share())];
+        let margin = Trend::margin_of(history).zip(history.last());
+        let margin = margin.map(|(margin, last)| margin / last.vehicle_hours().max(f64::MIN_POSITIVE));
+        let figures = [("gap", trend.gaps().last().copied()), ("margin of the hours", margin)];
         let figures = figures.into_iter().filter_map(|(name, share)| Some((name, percent(share?)))).collect();
         Outlook { stage, figures, end: pace.end_after(left + ENDING) }
     }
@@ -321,7 +323,7 @@ impl Study {
         let is_in_doubt = last.is_some_and(|last| last.is_undecided() || last.has_many_late());
         let ending = self.ending(history).filter(|_| !is_in_doubt);
         let vehicle_hours = expansion * last.map_or(0.0, Iteration::vehicle_hours);
-        let (are_copies, margin) = (provenance.copies > 1.0, Trend::of(history).hours_margin());
+        let (are_copies, margin) = (provenance.copies > 1.0, Trend::margin_of(history));
         let margin = margin.map(|hours| expansion * hours);
         let sample_range = match last {
             Some(_) if are_copies && state == State::Finished => {

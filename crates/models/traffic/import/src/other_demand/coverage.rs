@@ -49,6 +49,13 @@ impl Coverage {
         spans.get(spans.partition_point(|it| it[1] < middle)).is_some_and(|it| it[0] <= middle)
     }
 
+    /// The parts that it has of the time between these two.
+    pub fn within(&self, class: ClassId, [from, to]: [u32; 2]) -> impl Iterator<Item = Period> {
+        let spans =
+            self.0.get(&class).into_iter().flatten().map(move |span| span.map(|time| time.clamp(from, to)));
+        spans.filter(|[start, end]| start < end).map(|[start, end]| Period { start, length: end - start })
+    }
+
     pub fn in_words(&self, name_of: impl Fn(ClassId) -> String) -> String {
         let of_class = |(&class, spans): (&ClassId, &Vec<[u32; 2]>)| {
             let spans = spans.iter().map(|&[start, end]| Period { start, length: end - start }.to_string());

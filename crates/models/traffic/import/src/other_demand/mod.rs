@@ -156,8 +156,7 @@ impl OtherDemand {
         let imported = if base.is_none() { all } else { setting.span };
         check_times(&volumes, [imported, Period::new(start.min(LATEST)..end.min(LATEST))], &place)?;
 
-        let mut before = pivot::in_periods_of(&volumes, before);
-        before.retain(|it| coverage.has(it.class, it.period));
+        let before = pivot::in_periods_of(&volumes, before, &coverage);
         let (mut totals, mut others) = (vec![[0.0; 2]; Classes::MOST], 0);
         before.iter().for_each(|it| totals[usize::from(it.class)][1] += it.trips);
         for it in &known {

@@ -1,13 +1,14 @@
 //! The import's trips, changed by the difference between two tables. Only that is rounded, so a cell that is the same in both
 //! keeps just its trips.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use tidewarp_model::LpId;
 use tidewarp_model::hash::mix;
 use tidewarp_traffic::rules::ClassId;
 
+use super::coverage::Coverage;
 use super::table::Setting;
 use super::{AddedTrips, DroppedTrip, TripChanges};
 use crate::demand::Period;
@@ -16,6 +17,9 @@ use crate::reach::Reach;
 
 /// Where a table's periods overlap, a trip's own is looked for among so many.
 const MOST_OVERLAPS: usize = 256;
+/// A table's periods begin and end on multiples of the first, and a list's row is spread over no more than the second.
+const ROUND_MS: u32 = 300_000;
+const LONGEST_SPREAD_MS: u32 = 900_000;
 /// Volumes that differ by no greater share are the same figure, summed in another order or saved with fewer digits.
 const PRECISION: f64 = 1e-7;
 /// Of one trip.
@@ -37,7 +41,9 @@ pub struct Known {
 }
 
 struct Cell {
+    /// With the [name](name_of) of its period.
     key: (ClassId, [u32; 2], Period),
+    period: Period,
     /// Without the project, and with it.
     volumes: [f64; 2],
     /// The positions of its known trips, in order of departure.
@@ -49,33 +55,49 @@ fn holds(outer: Period, inner: Period) -> bool {
     (outer.start..=outer.start + outer.length).contains(&(inner.start + inner.length / 2))
 }
 
-/// The base's volumes, shared out among the periods that the project's table has for their class, as far as it has any.
-pub fn in_periods_of(project: &[Volume], base: Vec<Volume>) -> Vec<Volume> {
-    let (mut periods, mut shares) = (BTreeSet::new(), BTreeMap::new());
-    periods.extend(project.iter().map(|it| (it.class, it.period)));
-    let lasting = Vec::from_iter(periods.iter().filter(|(_, period)| period.length > 0));
-    let shares_of = |class, own: Period| {
-        let mut others = lasting.iter().filter(|it| it.0 == class).map(|it| it.1);
-        if periods.contains(&(class, own)) {
-            return vec![(own, 1.0)];
-        } else if own.length == 0 {
-            return vec![(others.rfind(|&other| holds(other, own)).unwrap_or(own), 1.0)];
+/// Whether it is the moment of a row in a list, or the short time after that in which the row's trips leave. How long that is
+/// follows from the list's largest row, so only its start tells the row.
+fn is_a_moment(Period { start, length }: Period) -> bool {
+    let is_round = [start, length].iter().all(|time| time.is_multiple_of(ROUND_MS));
+    length == 0 || length <= LONGEST_SPREAD_MS && !is_round
+}
+
+/// What both tables know a period's cell by.
+fn name_of(period: Period) -> Period {
+    if is_a_moment(period) { Period { length: 0, ..period } } else { period }
+}
+
+/// The base's volumes in the times of which the project's table speaks. They are shared out among the periods that it has for their
+/// class and zones, as far as it has any.
+pub fn in_periods_of(project: &[Volume], base: Vec<Volume>, coverage: &Coverage) -> Vec<Volume> {
+    let mut periods = Vec::from_iter(project.iter().map(|it| ((it.class, it.zones), it.period)));
+    periods.par_sort_unstable();
+    let shares_of = |base: Volume| {
+        let (pair, own) = ((base.class, base.zones), base.period);
+        let others =
+            &periods[periods.partition_point(|it| it.0 < pair)..periods.partition_point(|it| it.0 <= pair)];
+        let from_its_start = others[others.partition_point(|it| it.1.start < own.start)..].iter();
+        let mut others = others.iter().map(|it| it.1).filter(|it| it.length > 0);
+        if from_its_start.take_while(|it| it.1.start == own.start).any(|it| name_of(it.1) == name_of(own)) {
+            return vec![base];
+        } else if is_a_moment(own) {
+            let period = others.rfind(|&other| !is_a_moment(other) && holds(other, own)).unwrap_or(own);
+            return Vec::from_iter(coverage.has(base.class, period).then_some(Volume { period, ..base }));
         }
         let (mut parts, mut at, end) = (Vec::new(), own.start, own.start + own.length);
         for other in others.chain([Period { start: end, length: 0 }]) {
             let [from, to] = [other.start, other.start + other.length].map(|time| time.clamp(at, end));
-            let both = [(Period { start: at, length: from - at }, from - at), (other, to - from)];
-            parts.extend(both.into_iter().filter(|&(_, length)| length > 0));
+            parts.extend(coverage.within(base.class, [at, from]).map(|part| (part, part.length)));
+            parts.extend((to > from).then_some((other, to - from)));
             at = to;
         }
-        parts.into_iter().map(|(part, length)| (part, f64::from(length) / f64::from(own.length))).collect()
+        let share = |length| f64::from(length) / f64::from(own.length);
+        parts
+            .into_iter()
+            .map(|(period, length)| Volume { period, trips: share(length) * base.trips, ..base })
+            .collect()
     };
-    let mut shared = Vec::with_capacity(base.len());
-    for it in base {
-        let shares = shares.entry((it.class, it.period)).or_insert_with(|| shares_of(it.class, it.period));
-        shared.extend(shares.iter().map(|&(period, share)| Volume { period, trips: share * it.trips, ..it }));
-    }
-    shared
+    base.into_par_iter().flat_map_iter(shares_of).collect()
 }
 
 /// A cell gains as many trips as its volume does, times its class's scale. One that loses gives up that share of its own, since
@@ -136,23 +158,23 @@ pub fn changes(
 
 /// In order. A trip that the base has no volume for is in none.
 fn cells_of(known: &[Known], tables: [Vec<Volume>; 2]) -> Vec<Cell> {
-    let key = |it: &Volume| (it.class, it.zones, it.period);
+    let key = |it: &Volume| (it.class, it.zones, name_of(it.period));
     let mut all = Vec::from_iter(
         tables.into_iter().zip(0_u8..).flat_map(|(table, case)| table.into_iter().map(move |it| (it, case))),
     );
     all.par_sort_by_key(|(it, _)| key(it));
     let mut cells = Vec::from_iter(all.chunk_by(|one, next| key(&one.0) == key(&next.0)).map(|own| {
         let volumes = [0, 1].map(|case| own.iter().filter(|it| it.1 == case).map(|it| it.0.trips).sum());
-        Cell { key: key(&own[0].0), volumes, known: Vec::new() }
+        Cell { key: key(&own[0].0), period: own[0].0.period, volumes, known: Vec::new() }
     }));
     let cell_of = |&Known { class, zones, period, depart, .. }: &Known| {
         let begun =
             cells.partition_point(|it| it.key <= (class, zones, Period { start: depart, length: u32::MAX }));
         let of_pair = (0..begun).rev().take_while(|&at| (cells[at].key.0, cells[at].key.1) == (class, zones));
-        let own = cells.binary_search_by_key(&(class, zones, period), |it| it.key).into_iter();
+        let own = cells.binary_search_by_key(&(class, zones, name_of(period)), |it| it.key).into_iter();
         let moment = Period { start: depart, length: 0 };
-        own.chain(of_pair.take(MOST_OVERLAPS))
-            .find(|&at| cells[at].volumes[0] > 0.0 && holds(cells[at].key.2, moment))
+        own.chain(of_pair.take(MOST_OVERLAPS).filter(|&at| holds(cells[at].period, moment)))
+            .find(|&at| cells[at].volumes[0] > 0.0)
     };
     let places: Vec<_> = known.par_iter().map(cell_of).collect();
     for (trip, place) in places.into_iter().enumerate() {
@@ -169,7 +191,7 @@ impl Cell {
 
     /// New trips leave as the cell's own do, or as the class's do if it has too few to tell.
     fn periods_of_new(&self, count: usize, known: &[Known], draw: u64) -> Vec<Period> {
-        let (class, _, period) = self.key;
+        let (class, period) = (self.key.0, self.period);
         let within = |like: &Known| {
             let Period { start, length } = like.period;
             if start >= period.start && start + length <= period.start + period.length {

@@ -364,3 +364,61 @@ fn a_zero_ends_one_class_in_one_hour_in_every_form_of_table() {
     let import = files.with("demand.toml", list("b.csv")).with("own.toml", list("c.csv")).import(&[]);
     assert_eq!(totals(&import.other_demand("own.toml", None).unwrap()), [10, 0]);
 }
+
+#[test]
+fn a_zero_in_an_hour_that_is_only_a_number_ends_no_other_hours_trips() {
+    let table = |rows: &str| format!("o,d,hour,trips\n{rows}");
+    let import = star()
+        .with("demand.csv", table("1,2,7,90\n1,2,8,10\n1,2,16,30\n1,3,7,20\n"))
+        .with("late.csv", table("1,2,7,90\n1,2,8,0\n1,3,7,20\n"))
+        .with("pair.csv", table("1,2,7,90\n1,3,7,0\n"))
+        .import(&[]);
+    let found = ["late.csv", "pair.csv"].map(|name| totals(&import.other_demand(name, None).unwrap()));
+    assert_eq!(found, [[10, 0], [20, 0]]);
+}
+
+#[test]
+fn a_weighted_list_changes_by_just_the_rows_that_differ() {
+    for seed in 0..12 {
+        let mut draws = (0..).map(|number| mix(mix(seed) ^ number));
+        let mut draw = |below: u64| draws.next().unwrap() % below;
+        let most = [1, 5, 40][seed as usize % 3];
+        let before = Vec::from_iter((0..400).map(|row| [2 + draw(2), 9 * row + draw(4), 1 + draw(most)]));
+        let (mut after, mut due) = (before.clone(), [0, 0]);
+        for [_, second, weight] in &mut after {
+            match draw(20) {
+                0 => (*weight, due[1]) = (*weight + most, due[1] + most),
+                1 if *weight > 1 => (*weight, due[0]) = (*weight - 1, due[0] + 1),
+                2 => (*second, due) = (*second + 4, due.map(|it| it + *weight)),
+                _ => {}
+            }
+        }
+        let list = |rows: &[[u64; 3]]| {
+            let row = |[to, second, weight]: &[u64; 3]| {
+                format!("1,{to},07:{:02}:{:02},{weight}\n", second / 60, second % 60)
+            };
+            format!("origin,destination,depart,weight\n{}", String::from_iter(rows.iter().map(row)))
+        };
+        let import = star().with("demand.csv", list(&before)).with("own.csv", list(&after)).import(&[]);
+        assert_eq!(totals(&import.other_demand("own.csv", None).unwrap()).map(u64::from), due, "{seed}");
+    }
+}
+
+#[test]
+fn a_pair_keeps_its_trips_however_it_and_other_pairs_divide_the_hours() {
+    let cuts: [&[u32]; 4] = [&[6, 10], &[6, 8, 10], &[6, 7, 10], &[6, 7, 8, 9, 10]];
+    let table = |choices: [usize; 2]| {
+        let rows = (2..).zip(choices).flat_map(|(to, choice)| {
+            cuts[choice]
+                .windows(2)
+                .map(move |it| format!("1,{to},{}:00-{}:00,{}\n", it[0], it[1], 50 * (it[1] - it[0])))
+        });
+        format!("o,d,period,trips\n{}", String::from_iter(rows))
+    };
+    for case in 0..64 {
+        let [base, one, other] = [case % 4, case / 4 % 4, case / 16];
+        let import =
+            star().with("demand.csv", table([base, 3])).with("own.csv", table([one, other])).import(&[]);
+        assert_eq!(totals(&import.other_demand("own.csv", None).unwrap()), [0, 0], "{base} {one} {other}");
+    }
+}

@@ -32,13 +32,14 @@ impl AsRanked {
 impl Ranking {
     /// What the finished ranking in this folder was asked, with terms for work that goes on from it. `None` if it holds no ranking.
     pub fn to_follow(folder: &Folder) -> Result<Option<Self>> {
-        let Ok(Purpose::Ranking(mut asked)) = Chain::purpose_in(folder) else { return Ok(None) };
+        let Ok(Purpose::Ranking(_)) = Chain::purpose_in(folder) else { return Ok(None) };
+        let Purpose::Ranking(mut asked) = Chain::intact_purpose_in(folder)? else { return Ok(None) };
         if RankingRecord::of(folder)?.is_none_or(|record| record.state != State::Finished) {
             let path = folder.path().display();
             bail!("the ranking in {path} has not finished; `tidewarp resume {path}` carries it on");
         }
         ensure!(
-            !Chain::is_inherited_in(folder)?,
+            !Chain::was_begun_earlier_in(folder)?,
             "an earlier release made the ranking in {}, by rules of its own; give its study instead, with the projects' files",
             folder.path().display()
         );

@@ -280,8 +280,10 @@ impl<'a> Departures<'a> {
                 file_name(&self.file.path)
             ));
         }
-        self.times.retain(|(number, ..)| used.contains(number));
+        let texts = self.numbers.iter().filter(|_| self.options.are_inherited);
+        let mut texts = FxHashMap::from_iter(texts.map(|(text, &number)| (number, text.clone())));
         self.numbers.retain(|_, number| used.contains(number));
+        let with_zeros = Vec::from_iter(self.times.extract_if(.., |(number, ..)| !used.contains(number)));
         if let Some(largest) = self.largest_end.get() {
             let (heading, file) = (&self.heading, file_name(&self.file.path));
             if largest < 2.0 {
@@ -303,6 +305,14 @@ impl<'a> Departures<'a> {
         errors.finish()?;
         let slice = self.slice(&periods, unit, notes);
         self.check_rates(rates, &periods, slice)?;
+        if self.options.are_inherited {
+            let hours_of = |time: &(u32, When, Place)| {
+                let own = period(time).ok()?;
+                let length = if own.length == 0 { slice as u32 } else { own.length };
+                Some((texts.remove(&time.0)?, Period { length, ..own }))
+            };
+            notes.reading.zeros.hours = self.times.iter().chain(&with_zeros).filter_map(hours_of).collect();
+        }
         for ((number, ..), period) in self.times.iter().zip(periods) {
             let departures = match period.length {
                 0 => Profile::even(Period { length: slice as u32, ..period }),

@@ -337,8 +337,10 @@ fn add(
     for (class, _) in zeros.periods[earlier_zeros..].iter_mut().filter(|_| !says.class) {
         *class = Some(full_name(class_name));
     }
+    let of_rows = std::mem::take(&mut zeros.hours);
     zeros.periods.extend(says.zeros.iter().map(|[class, time]| {
-        let hours = time.as_ref().map_or(Some(period), |time| file.hours_of(time));
+        let hours =
+            time.as_ref().map_or(Some(period), |time| of_rows.get(time).copied().or(file.hours_of(time)));
         (Some(full_name(class.as_deref().unwrap_or(class_name))), hours)
     }));
     let total = (trips.tables_total() * 100.0).round() / 100.0;
