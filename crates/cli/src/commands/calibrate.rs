@@ -45,7 +45,7 @@ pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
         counts: counts.inspect(super::assign::tell_of_counts).map_err(Exit::BadInput.mark())?,
         most_change: options.max_change,
         most_rounds: options.rounds,
-        studies_again: !asked.would_recur(&folder)?,
+        studies_again: !asked.would_recur(&folder, &study)?,
         asked: asked.as_asked(),
         study_folder: folder.path().into(),
         study,

@@ -106,7 +106,8 @@ fn a_run_with_no_events_finishes_with_readable_tables() {
 
 #[test]
 fn a_hierarchy_of_several_stages_is_the_same_on_any_workers() {
-    let (rig, hierarchy) = (Rig::new(), "small.toml --set city.intersections=2500 --set hierarchy.district=20");
+    let (rig, hierarchy) =
+        (Rig::new(), "small.toml --set city.intersections=2500 --set hierarchy.district=20");
     let expected = rig.sequential(hierarchy);
     assert!(expected.tables.iter().any(|table| table.lines().count() > 2500));
     for workers in [2, 3] {

@@ -50,7 +50,8 @@ fn a_ranking_that_is_cancelled_before_a_project_has_figures_is_shown_and_goes_on
     let rig = study();
     let rank = "rank study close.toml widen.toml --seeds 2 --iterations 4";
     rig.ok(&format!("{rank} --sequential --out calm"));
-    let mut command = rig.start_held(&format!("{rank} --workers 2 --out rough"), "seed-2-project-2-diversions");
+    let mut command =
+        rig.start_held(&format!("{rank} --workers 2 --out rough"), "seed-2-project-2-diversions");
     rig.ok("cancel rough");
     command.exits_with(3);
     rig.release();

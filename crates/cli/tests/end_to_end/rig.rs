@@ -80,7 +80,6 @@ impl Rig {
         if name == Folder::CHAIN {
             return self.edit(&format!("{folder}/chain-record.json"), |it| it["scenario"] = Value::Null);
         }
-        self.vouch_for(request);
         if self.path(folder).join(Folder::SUMMARY).exists() {
             self.edit(&format!("{folder}/summary.json"), |it| it["scenario_fingerprint"] = Value::Null);
         }

@@ -105,7 +105,11 @@ fn a_study_that_is_taken_further_without_its_cluster_ends_by_its_deadline_unsett
     let rig = Rig::new();
     let machines = Machines::start(&rig);
     rig.ok(&assign(30, &format!("{} --out study", machines.through(0))).replace("--gap 0", "--gap 10%"));
-    assert!(rig.status("study")["settled"] == true && rig.status("study")["iterations"].as_u64() <= Some(9), "{}", rig.status("study"));
+    assert!(
+        rig.status("study")["settled"] == true && rig.status("study")["iterations"].as_u64() <= Some(9),
+        "{}",
+        rig.status("study")
+    );
     let places = || {
         let record = rig.json("study/chain-record.json");
         let loadings =

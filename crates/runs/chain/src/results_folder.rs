@@ -11,7 +11,7 @@ use tidewarp_run::hooks::Reviewer;
 use tidewarp_run::outlook::shown;
 use tidewarp_run::progress::note;
 use tidewarp_run::report::set_aside_stale_report;
-use tidewarp_run::request::{FILES, Request, has_damaged_files, is_request_changed};
+use tidewarp_run::request::{FILES, Request, has_damaged_files};
 use tidewarp_run::{Task, Venue, sequential};
 use tidewarp_web::report::Run;
 
@@ -44,16 +44,22 @@ impl Chain<'_> {
             || has_damaged_files(&self.folder.within(name))?)
     }
 
-    /// Whether a results folder that the chain has made has a request that cannot be read, or is not as it was written. It is then nobody else's run.
+    /// Whether a results folder that the chain has made has a request that cannot be read, or is not that of its summary. It is then nobody else's run.
     fn has_damaged_request(&self, name: &str) -> anyhow::Result<bool> {
         self.folder.check_no_links(name).and(self.folder.check_free(name)).map_err(Exit::BadInput.mark())?;
         let folder = self.folder.within(name);
         folder.version_of(Folder::REQUEST).map_err(Exit::BadInput.mark())?;
-        let is_unreadable = |bytes: Vec<u8>| serde_json::from_slice::<Request>(&bytes).is_err();
         // A single run has a fingerprint there, and may have been put in the place of the chain's.
-        let is_chains = folder.is_of_scenario("")?.is_none();
-        Ok(is_chains
-            && (folder.read(Folder::REQUEST)?.is_some_and(is_unreadable) || is_request_changed(&folder)))
+        let (Some(bytes), None) = (folder.read(Folder::REQUEST)?, folder.is_of_scenario("")?) else {
+            return Ok(false);
+        };
+        // A user may add to it, so its checksum alone shows no damage.
+        let is_another = || {
+            let noted = folder.summary().ok()??.scenario_fingerprint?;
+            Some(Request::load_within_chain(&folder).ok()?.fingerprint() != noted)
+        };
+        Ok(serde_json::from_slice::<Request>(&bytes).is_err()
+            || !folder.is_proved(Folder::REQUEST.as_ref())? && is_another() == Some(true))
     }
 
     /// Refuses anyone else's run among the outputs that are about to be set aside.
@@ -206,11 +212,11 @@ fn try_into(
         spec,
     };
     let (finished, stopwatch) = (chain.finished(name)?, Stopwatch::start());
+    chain.mend_inputs(name, &scenario, inputs)?;
+    chain.mend_unlisted_inputs(name, &scenario, inputs)?;
     if chain.has_damaged_request(name)? {
         chain.folder.within(name).set_aside(Folder::REQUEST.as_ref())?;
     }
-    chain.mend_inputs(name, &scenario, inputs)?;
-    chain.mend_unlisted_inputs(name, &scenario, inputs)?;
     let saved = chain.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;
     // A run that was begun without them goes on without them.
     let mut asides = models.hooks(&scenario).asides(&scenario);

@@ -262,28 +262,16 @@ pub fn holds_chain(folder: &Folder) -> bool {
     folder.place(Folder::CHAIN).exists()
 }
 
-/// A chain's run has no fingerprint in its index, so only checksums vouch for its request and its files. Those may also be missing.
+/// A chain's run has no fingerprint in its index, so only their checksum vouches for its files. They may also be missing.
 pub fn has_damaged_files(folder: &Folder) -> anyhow::Result<bool> {
     let check = || match folder.is_of_scenario("")? {
         Some(_) => Ok(()),
-        None if holds_chain(&folder.within("..")) && is_request_changed(folder) => {
-            folder.check_files(Folder::REQUEST.as_ref(), &[])
-        }
         None => folder.check_files(FILES.as_ref(), &[]),
     };
     match check() {
         Err(tidewarp_results::Error::Flawed { .. }) => Ok(true),
         checked => checked.map(|()| false).map_err(Exit::BadInput.mark()),
     }
-}
-
-/// Whether the folder's index shows that its request is not as it was written.
-pub fn is_request_changed(folder: &Folder) -> bool {
-    let check = |bytes: Vec<u8>| folder.check_as_written(Folder::REQUEST.as_ref(), &bytes);
-    matches!(
-        folder.read(Folder::REQUEST).ok().flatten().map(check),
-        Some(Err(tidewarp_results::Error::Flawed { .. }))
-    )
 }
 
 /// Of a scenario with its files, which must stay as they are.

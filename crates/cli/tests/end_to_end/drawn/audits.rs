@@ -150,11 +150,20 @@ fn grid_of_near_ties() -> Rig {
     let nodes = (0..8).flat_map(|x| (0..3).map(move |y| format!("p{x}{y}")));
     write_table(&rig, "node", "node_id", nodes.chain((0..=12).map(|at| format!("r{at}"))));
     let links = ROADS.split(' ').map(fields).flat_map(|it| {
-        [[it[0], it[1]], [it[1], it[0]]].map(|[from, to]| format!("p{from}-p{to},p{from},p{to},{}000,{},{},1,60", it[2], it[3], it[4]))
+        [[it[0], it[1]], [it[1], it[0]]]
+            .map(|[from, to]| format!("p{from}-p{to},p{from},p{to},{}000,{},{},1,60", it[2], it[3], it[4]))
     });
     let other = (0..12).map(|at| format!("r{at},r{at},r{},100,2000,0,6,60", at + 1));
-    write_table(&rig, "link", "link_id,from_node_id,to_node_id,length,capacity,toll,lanes,free_speed", links.chain(other));
-    let trips = TRIPS.split(' ').map(fields).map(|it| format!("p{},p{},{},{},07:00-07:45", it[0], it[1], it[2], it[3]));
+    write_table(
+        &rig,
+        "link",
+        "link_id,from_node_id,to_node_id,length,capacity,toll,lanes,free_speed",
+        links.chain(other),
+    );
+    let trips = TRIPS
+        .split(' ')
+        .map(fields)
+        .map(|it| format!("p{},p{},{},{},07:00-07:45", it[0], it[1], it[2], it[3]));
     let trips = trips.chain(["r0,r12,1500,car,07:00-08:00".into()]);
     write_table(&rig, "demand", "o_node_id,d_node_id,volume,mode,period", trips);
     rig.write("files/use_definition.csv", "use,persons_per_vehicle,pce\ncar,1,1\ntruck,1,1\n");
@@ -184,7 +193,13 @@ fn the_region_of_a_project_with_no_effect_is_not_doubled() {
     rig.assign("--no-report --skim-minutes 0", "study");
     // Those who come a little sooner only queue for longer.
     rig.write("project.toml", "[[change]]\nlinks = ['SX']\nspeed_kph = 60.001");
-    let said = rig.start(&format!("compare study --project project.toml {TERMS} --region 2 --out out")).exits_with(0).stderr;
+    let said = rig
+        .start(&format!("compare study --project project.toml {TERMS} --region 2 --out out"))
+        .exits_with(0)
+        .stderr;
     let verdict = rig.json("out/comparison.json");
-    assert!(verdict["effect"] == "none" && verdict["settled"] == true && verdict["region"]["minutes"] == 2, "{said}");
+    assert!(
+        verdict["effect"] == "none" && verdict["settled"] == true && verdict["region"]["minutes"] == 2,
+        "{said}"
+    );
 }

@@ -72,7 +72,11 @@ fn a_study_whose_gap_stalls_ends_on_level_hours_and_says_so() {
     );
     assert!(true_gap(&rig) < study["gap"].as_f64().unwrap() + 0.005, "{}", true_gap(&rig));
     // Drivers who each took the really fastest route took 511.3 hours.
-    assert!((hours(&study) - 511.3).abs() < study["vehicle_hours_margin"].as_f64().unwrap(), "{}", hours(&study));
+    assert!(
+        (hours(&study) - 511.3).abs() < study["vehicle_hours_margin"].as_f64().unwrap(),
+        "{}",
+        hours(&study)
+    );
     let status = rig.ok("status study");
     assert!(status.contains("levelled off") && status.contains(" ± "), "{status}");
     rig.start("resume study --iterations 99").exits_with(0).says("only --gap 0");
@@ -89,7 +93,23 @@ fn a_verdict_on_a_stalled_gap_holds_the_effect_on_paper() {
     let verdict = rig.json("out/comparison.json");
     let [low, high] = ["low", "high"].map(|end| verdict["vehicle_hours_saved"][end].as_f64().unwrap());
     assert!(verdict["effect"] == "saves" && (low..high).contains(&(2205.0 / 120.0)), "{low} to {high}");
-    assert!(verdict["warnings"].to_string().contains("the gap has stopped falling"), "{}", verdict["warnings"]);
+    assert!(
+        verdict["warnings"].to_string().contains("the gap has stopped falling"),
+        "{}",
+        verdict["warnings"]
+    );
+}
+
+#[test]
+fn a_comparison_on_a_study_that_was_cut_short_says_to_take_that_further() {
+    let rig = overloaded_lit_fork();
+    rig.assign(&format!("{PLAINLY} --gap 0.1% --iterations 2"), "study");
+    rig.write("project.toml", "[[change]]\nlinks = ['MD']\nspeed_kph = 120");
+    rig.start(
+        "compare study --project project.toml --seeds 2 --iterations 4 --sequential --no-report --out out",
+    )
+    .exits_with(0)
+    .says("take that further");
 }
 
 #[test]
@@ -119,6 +139,10 @@ fn forks_in_a_row_with_narrow_merges_end_on_level_hours() {
     rig.import("--accept demand");
     let study = rig.assign(PLAINLY, "study");
     assert!(study["ending"] == "level" && (hours(&study) / 795.0 - 1.0).abs() < 0.02, "{}", hours(&study));
-    assert!((hours(&study) - 795.0).abs() < study["vehicle_hours_margin"].as_f64().unwrap(), "{}", hours(&study));
+    assert!(
+        (hours(&study) - 795.0).abs() < study["vehicle_hours_margin"].as_f64().unwrap(),
+        "{}",
+        hours(&study)
+    );
     assert!(study["warnings"].to_string().contains("way round has room"), "{}", study["warnings"]);
 }

@@ -45,6 +45,18 @@ pub struct Standard<'a> {
     pub study: &'a [Iteration],
 }
 
+impl Standard<'_> {
+    /// For a case whose gap is large. Only a study that has settled shows where such a gap stalls.
+    fn advice(self) -> &'static str {
+        match Trend::of(self.study).ending(self.goal) {
+            None if !self.study.is_empty() && self.goal > 0.0 => {
+                "Nor had the study's, so take that further with `tidewarp resume --iterations N`, or give more --iterations here."
+            }
+            _ => "Give more --iterations.",
+        }
+    }
+}
+
 /// The worst thing that can be said of a case, given all its iterations under each seed.
 pub fn doubt_of(case: &str, standard: Standard, expansion: f64, seeds: &[&[Iteration]]) -> Option<Doubt> {
     let all = averaged(seeds);
@@ -69,7 +81,7 @@ pub fn doubt_of(case: &str, standard: Standard, expansion: f64, seeds: &[&[Itera
     } else if let Some(gap) = large_gap(standard.goal, seeds).filter(|_| !is_level(standard, seeds)) {
         (
             Cause::NotSettled,
-            format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap)),
+            format!("The gap is still {}, so routes have not settled. {}", percent(gap), standard.advice()),
         )
     } else {
         return None;

@@ -17,11 +17,12 @@ impl Study {
     }
 
     /// Whether `assign` with the user's options would now make the study in this folder again.
-    pub fn would_recur(&self, folder: &Folder) -> Result<bool> {
+    pub fn would_recur(&self, folder: &Folder, record: &StudyRecord) -> Result<bool> {
         let [own, latest] = [Chain::scenario_in(folder)?, StudyRecord::scenario_for_sequel(folder)?];
         Ok(Edition::number_for(&own)? == Edition::number_for(&latest)?
             && !Chain::is_inherited_in(folder)?
-            && !self.was_ever_cut_short()
+            && self.earlier_limits.is_empty()
+            && (self.asked_iterations.is_none() || record.ending.is_some())
             && self.from.is_none())
     }
 

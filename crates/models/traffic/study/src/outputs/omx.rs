@@ -67,10 +67,16 @@ impl Matrix {
         Ok(apply_filters(&FilterPipeline::deflate(DEFLATION), &Vec::from_iter(shuffled))?)
     }
 
-    /// Takes them, packed as they are, from its namesake in another file.
-    pub fn copy_rows(&self, from: &H5File, mut rows: Range<u64>) -> Result<()> {
-        let namesake = from.dataset(&format!("data/{}", self.1))?;
-        rows.try_for_each(|row| self.write_row(row, &namesake.read_chunk_raw_at(&[row, 0])?.0))
+    /// Takes them, packed as they are, from these matrices' namesakes in another file. Row goes after row, as when they were written.
+    pub fn copy_rows(matrices: &[Self], from: &H5File, rows: Range<u64>) -> Result<()> {
+        let namesakes = matrices.iter().map(|matrix| from.dataset(&format!("data/{}", matrix.1)));
+        let namesakes = namesakes.collect::<Result<Vec<_>, _>>()?;
+        for row in rows {
+            for (matrix, namesake) in matrices.iter().zip(&namesakes) {
+                matrix.write_row(row, &namesake.read_chunk_raw_at(&[row, 0])?.0)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn write_row(&self, row: u64, packed: &[u8]) -> Result<()> {

@@ -11,7 +11,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::writer::ColumnCloseResult;
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataReader};
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataOptions, ParquetMetaDataReader};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::SerializedFileWriter;
 use tidewarp_results::Writer;
@@ -149,7 +149,8 @@ impl LargeFile {
     pub fn copy_groups(&mut self, from: &Path, count: usize, check_stop: StopCheck) -> Result<()> {
         let file = File::open(from)?;
         let reader = ParquetMetaDataReader::new().with_page_index_policy(PageIndexPolicy::Optional);
-        let metadata = reader.parse_and_finish(&file)?;
+        let in_full = ParquetMetaDataOptions::new().with_encoding_stats_as_mask(false);
+        let metadata = reader.with_metadata_options(Some(in_full)).parse_and_finish(&file)?;
         let pages = metadata.page_index();
         for (number, old) in metadata.row_groups().iter().enumerate().take(count) {
             check_stop()?;

@@ -105,7 +105,7 @@ pub fn write_skims(
         for &((.., matrices), (origins, first)) in done {
             check_stop()?;
             let rows = first..first + origins.len() as u64;
-            matrices.iter().try_for_each(|matrix| matrix.copy_rows(&earlier, rows.clone()))?;
+            Matrix::copy_rows(matrices, &earlier, rows)?;
         }
         parquet.copy_groups(&table, done.len(), check_stop)?;
     }
