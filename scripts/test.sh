@@ -233,7 +233,7 @@ stage_python() (
         PATH="$venv/bin" pytest -q -p no:cacheprovider --durations 5 --numprocesses auto --maxprocesses 4 python/tests
 )
 
-# Each reproducer is expected to fail. Only a steady one can fail the stage, so the others are run by hand.
+# An open bug's reproducer is expected to fail, and a mended one's to pass. Only a steady one can fail the stage, so the others are run by hand.
 stage_known_bugs() { await_releases && testing/known-bugs/run.py --steady --seconds 300 --jobs "$(nproc)"; }
 
 all=" $(printf '%s\n' ${queue[*]} | cut -d. -f1 | uniq | xargs) "

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the reproducers of the bugs that are still open, each of which is expected to fail. See README.md."""
+"""Runs the reproducers of bugs. Those of open bugs are expected to fail, and those of mended ones to pass. See README.md."""
 
 import argparse
 import os
@@ -49,8 +49,12 @@ def environment():
     return {**os.environ, **paths, "PATH": search, "PYTHONDONTWRITEBYTECODE": "1"}
 
 
+def is_mended(bug: Path) -> bool:
+    return (bug / "mended").exists()
+
+
 def is_steady(bug):
-    return (bug / "steady").exists()
+    return (bug / "steady").exists() or is_mended(bug)
 
 
 def choose(names, only_steady):
@@ -63,10 +67,13 @@ def choose(names, only_steady):
     return sorted(chosen, key=lambda bug: not is_steady(bug))
 
 
-def judge(code, said, must_show):
+def judge(bug: Path, code: int, said: str, is_control: bool) -> str:
+    is_binding = is_steady(bug) and not is_control
     if errors := TRACEBACK.findall(said):
-        return "BROKEN" if must_show and not any(map(IMPATIENCE.search, errors)) else "untested"
-    return "GONE" if must_show and code == 0 else VERDICTS.get(code, "untested")
+        return "BROKEN" if is_binding and not any(map(IMPATIENCE.search, errors)) else "untested"
+    if is_binding and is_mended(bug):
+        return {0: "mended", 1: "BACK"}.get(code, "untested")
+    return "GONE" if is_binding and code == 0 else VERDICTS.get(code, "untested")
 
 
 def reproduce(bug, is_control, variables, deadline):
@@ -88,7 +95,7 @@ def reproduce(bug, is_control, variables, deadline):
             process.wait()
         log.seek(0)
         said = log.read().decode(errors="replace").strip()
-    return judge(code, said, is_steady(bug) and not is_control), said.rsplit("\n", 1)[-1][:200]
+    return judge(bug, code, said, is_control), said.rsplit("\n", 1)[-1][:200]
 
 
 def main():
@@ -105,9 +112,12 @@ def main():
 
     with ThreadPoolExecutor(options.jobs) as pool:
         counts = Counter(pool.map(report, choose(options.names, options.steady)))
-    print(f"Of the known bugs, {counts['shows']} show, {counts['not seen']} were not seen, and {counts['untested']} are untested.")
+    print(f"Of the known bugs, {counts['shows']} show, {counts['not seen']} were not seen, {counts['mended']} stay mended, "
+          f"and {counts['untested']} are untested.")
+    if counts["BACK"]:
+        sys.exit(f"{counts['BACK']} had been mended, and have come back.")
     if counts["GONE"]:
-        sys.exit(f"{counts['GONE']} are gone. Give each a test of its own, and delete its folder and its link in README.md.")
+        sys.exit(f"{counts['GONE']} are gone. Rename the file `steady` of each to `mended`, and delete its link in README.md.")
     if counts["BROKEN"]:
         sys.exit(f"{counts['BROKEN']} ended with a traceback. Run each by itself to see why.")
 

@@ -137,10 +137,11 @@ fn last_links(page: &Path, title: &str) -> Vec<(String, PathBuf)> {
     links
 }
 
-/// The name and the file of each reproducer, and of each Rust test that is marked as a known issue.
+/// The name and the file of each open bug's reproducer, and of each Rust test that is marked as a known issue.
 fn tests_of_known_bugs() -> BTreeSet<(String, PathBuf)> {
     let groups = entries(&root().join("testing/known-bugs")).filter(|group| group.is_dir());
     let bugs = groups.flat_map(|group| entries(&group)).filter(|bug| bug.join("repro").exists());
+    let bugs = bugs.filter(|bug| !bug.join("mended").exists());
     let mut tests: BTreeSet<_> =
         bugs.map(|bug| (bug.file_name().unwrap().to_str().unwrap().into(), bug.join("repro"))).collect();
     for source in files("rs") {
