@@ -192,6 +192,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         transfer: transfer.handle().clone(),
         credentials: credentials.clone(),
         reach,
+        budget_bytes: options.memory.as_u64(),
     };
     transfer.block_on(async {
         tokio::spawn(listener::accept_all(

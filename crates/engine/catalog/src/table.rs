@@ -1,33 +1,36 @@
-//! The items in memory, by id and by age.
+//! The items in memory, by id, by age and by their places in the queue.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
-use tidewarp_checkpoint::{Address, Outcome, RunId, Tombstones};
+use tidewarp_checkpoint::{Address, RunId, Tombstones};
 use tidewarp_model::hash::mix;
 
-use crate::{Decisions, Entry, Guest, Item, Stamp};
+use crate::{Class, Decisions, Entry, Guest, Item, Line, Stamp};
 
 /// Two copies are compared bucket by bucket.
 pub(crate) const BUCKETS: usize = 1 << u8::BITS;
 
 /// Where a run stands in the list, which is oldest first.
 pub type Place = (Stamp, RunId);
+const FIRST_PLACE: Place = (0, RunId(0));
+const LAST_PLACE: Place = (Stamp::MAX, RunId(u64::MAX));
 
 /// A clone takes the same short time whatever the size, and so serves as a snapshot.
 #[derive(Clone, Debug)]
 pub struct Catalog {
     items: RedBlackTreeMapSync<(u8, RunId), Item>,
     by_age: RedBlackTreeSetSync<Place>,
-    unfinished: RedBlackTreeSetSync<Place>,
+    lines: RedBlackTreeSetSync<(Line, Place)>,
     /// The sum of the fingerprints in each bucket.
     pub(crate) digests: Box<[u64; BUCKETS]>,
 }
 
 impl Default for Catalog {
     fn default() -> Self {
-        let (items, by_age, unfinished) = Default::default();
-        Self { items, by_age, unfinished, digests: [0; BUCKETS].into() }
+        let (items, by_age, lines) = Default::default();
+        Self { items, by_age, lines, digests: [0; BUCKETS].into() }
     }
 }
 
@@ -108,9 +111,29 @@ impl Catalog {
         places.filter_map(|&(_, run)| self.entry(run))
     }
 
-    /// The runs that are running or queued, oldest first.
+    /// The runs that are running or queued, oldest first. It looks at them all before it gives one.
     pub fn unfinished(&self) -> impl Iterator<Item = &Entry> {
-        self.unfinished.iter().filter_map(|&(_, run)| self.entry(run))
+        let places = BTreeSet::from_iter(self.lines.iter().map(|&(_, place)| place));
+        places.into_iter().filter_map(|(_, run)| self.entry(run))
+    }
+
+    pub fn has_unfinished(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
+    /// Oldest first.
+    pub fn line(&self, line: Line) -> impl Iterator<Item = &Entry> + use<'_> {
+        let places = self.lines.range((line, FIRST_PLACE)..=(line, LAST_PLACE));
+        places.filter_map(|&(_, (_, run))| self.entry(run))
+    }
+
+    /// Those that have a queued run.
+    pub fn queued_classes(&self) -> impl Iterator<Item = Class> {
+        let after = |&line: &Line| {
+            self.lines.range((Bound::Excluded((line, LAST_PLACE)), Bound::Unbounded)).next().map(|it| it.0)
+        };
+        std::iter::successors(after(&Line::Unread), after)
+            .filter_map(|line| if let Line::Queued(class) = line { Some(class) } else { None })
     }
 
     pub(crate) fn bucket(&self, bucket: u8) -> impl Iterator<Item = &Item> {
@@ -136,14 +159,16 @@ impl Catalog {
             *digest = digest.wrapping_sub(old.fingerprint());
             if let Some(entry) = old.entry() {
                 self.by_age.remove_mut(&place(entry));
-                self.unfinished.remove_mut(&place(entry));
+                for line in Line::all_of(entry).into_iter().flatten() {
+                    self.lines.remove_mut(&(line, place(entry)));
+                }
             }
         }
         *digest = digest.wrapping_add(item.fingerprint());
         if let Some(entry) = item.entry() {
             self.by_age.insert_mut(place(entry));
-            if entry.outcome == Outcome::Running {
-                self.unfinished.insert_mut(place(entry));
+            for line in Line::all_of(entry).into_iter().flatten() {
+                self.lines.insert_mut((line, place(entry)));
             }
         }
         self.items.insert_mut(key, item);

@@ -39,6 +39,12 @@ impl Coordinator {
         self.read_clock(now);
         let (run, accepted) = match command {
             _ if !self.record.has_room() => return self.answers.push((0, request, Err(submissions::busy()))),
+            Command::Resume { run, .. } | Command::Submit { history: HistoryId { run, .. }, .. }
+                if !self.record.has_room_to_note(run) =>
+            {
+                let reason = "the cluster's record is full until a run that is at work ends".into();
+                return self.answers.push((0, request, Err(Refusal::NotYet(reason))));
+            }
             _ if self.record.census == Census::NotTaken || !self.replication.is_whole => {
                 return self.answers.push((
                     0,

@@ -388,7 +388,7 @@ impl Job {
     fn may_ask_few(&self, context: &JobContext) -> bool {
         let is_plain = match (&self.intent, context.record.entry(self.run())) {
             (Intent::Submit { settings, .. }, None) if !self.may_be_saved => {
-                let is_alone = context.record.unfinished().next().is_none()
+                let is_alone = !context.record.runs.has_unfinished()
                     && context.record.attempts.iter().all(|it| it.run == self.run());
                 let least = settings.machines.unwrap_or(if is_alone { ALL_MACHINES } else { 1 });
                 placement::is_on_few(least, settings.copies, context)

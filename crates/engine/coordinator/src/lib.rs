@@ -84,7 +84,7 @@ use roster::Roster;
 pub use roster::{Attendance, Holders};
 use stage::Stage;
 use telemetry::Telemetry;
-use tidewarp_catalog::{Entry, Replica, Standing, Turn};
+use tidewarp_catalog::{Entry, Line, Replica, Standing, Turn};
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Outcome, RunId, StopReason};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Broadcast, DrainVerdict, HoldingsUpdate, LeaderHeartbeat, Message, Refusal,
@@ -487,9 +487,8 @@ impl Coordinator {
     }
 
     fn serve_queue(&mut self, now: Duration) {
-        let at_end = self.record.unfinished().filter(|entry| self.roster.shows_end_of(entry));
-        self.queue.at_end = at_end.map(Entry::run).collect();
-        for entry in self.record.unfinished().filter(|entry| entry.is_at_work()) {
+        self.queue.find_ends(&self.record, |entry| self.roster.shows_end_of(entry));
+        for entry in self.record.runs.line(Line::AtWork) {
             if self.queue.turn(entry.run()) == Turn::Queued {
                 let loading = self
                     .roster
@@ -500,16 +499,17 @@ impl Coordinator {
                 self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, loading);
             }
         }
-        let idle = self.record.unfinished().filter(|entry| !self.jobs.contains_key(&entry.run()));
-        let (started, queued): (Vec<_>, Vec<_>) =
-            idle.cloned().partition(|entry| entry.turn == Turn::Started);
+        let idle =
+            |line| self.record.runs.line(line).filter(|it| !self.jobs.contains_key(&it.run())).cloned();
+        let started = Vec::from_iter(idle(Line::AtWork));
+        let mut unread =
+            Vec::from_iter(idle(Line::Unread).filter(|it| !self.queue.at_end.contains(&it.run())));
         for entry in started {
             let short_since = self.earlier_shortages.remove(&entry.saved);
             self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
         }
-        let is_unread = |it: &&Entry| it.settings().is_none() && !self.queue.at_end.contains(&it.run());
-        let mut unread = Vec::from_iter(queued.iter().filter(is_unread).cloned());
-        let served = self.queue.serve(now, queued, &mut self.record, &Pool::of(&self.roster));
+        let has_job = |run| self.jobs.contains_key(&run);
+        let served = self.queue.serve(now, has_job, &mut self.record, &Pool::of(&self.roster));
         // The queue goes by a run's settings, so one that only its manifests tell of has an epoch to read them, even out of its turn.
         unread.retain(|it| self.queue.turn(it.run()) == Turn::Queued);
         for entry in served.into_iter().chain(unread) {

@@ -8,11 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_catalog::{Catalog, Date, Entry, Item, Position, Stamp};
-use tidewarp_checkpoint::{Address, ClusterId, EpochId, Lineage, Machines, RunId};
+use tidewarp_checkpoint::{Address, ClusterId, EpochId, Lineage, Machines, Priority, RunId};
 use tidewarp_format::{RECORD, Unreadable};
 
 /// etcd takes values of 1.5 MiB. Changes are trimmed to half of this, and commands wait while they exceed it.
 const ROOM_FOR_CHANGES: usize = 512 << 10;
+/// Runs start only while those at work take less than this. Urgent ones may take the second, and their commands the third.
+/// With the changes, and the last entry of each that went over, that is still less than etcd takes.
+const ROOM_FOR_WORK: [usize; 3] = [512 << 10, 640 << 10, 704 << 10];
 /// What disks have brought passes through the record only while that has fewer changes than this.
 const MOST_FROM_DISKS: usize = 384;
 const FEW: usize = 32;
@@ -291,6 +294,17 @@ impl Record {
         packed_size(&self.recent) < ROOM_FOR_CHANGES
     }
 
+    /// The bytes that are left for the entries of runs that start with this priority.
+    pub(crate) fn room_for_work(&self) -> impl Fn(Priority) -> usize + use<> {
+        let used = packed_size(&self.working);
+        move |priority| ROOM_FOR_WORK[usize::from(priority == Priority::Urgent)].saturating_sub(used)
+    }
+
+    /// Whether a run's entry may grow by a command that leaves it at work.
+    pub(crate) fn has_room_to_note(&self, run: RunId) -> bool {
+        !self.working.contains_key(&run) || packed_size(&self.working) < ROOM_FOR_WORK[2]
+    }
+
     /// Leaves all but the last `kept` changes to the copies, as far as the register has had them by revision `recorded`.
     /// A few are not worth a write of their own.
     pub(crate) fn trim(&mut self, kept: usize, recorded: u64) {
@@ -314,7 +328,7 @@ impl Record {
     }
 }
 
-fn packed_size(value: &impl Serialize) -> usize {
+pub(crate) fn packed_size(value: &impl Serialize) -> usize {
     postcard::experimental::serialized_size(value).expect("plain data always encodes")
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, TileId, Time};
 
 pub struct Cut {
-    /// Each tile's state, ready for [`crate::Kernel::adopt`]. There is none in the closing cut's bytes.
+    /// Each tile's state, ready for [`crate::Kernel::adopt`], but for those that the clock took. There is none in the closing cut's bytes.
     pub tiles: Vec<(TileId, Vec<u8>)>,
     /// For each table, the rows since the last cut, but for those that the clock took. Each LP's are in order.
     pub rows: Vec<Vec<u64>>,

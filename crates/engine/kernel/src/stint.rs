@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_model::LpId;
+use tidewarp_model::{LpId, TileId};
 
 /// A clock costs about as much to read as a light event does to run.
 const EVENTS_BETWEEN_GLANCES: usize = 64;
@@ -27,6 +27,9 @@ pub trait Clock {
     /// It may take away each table's rows, which then belong to the next cut. If an LP has more for the same time, they
     /// come first in the table's next portion, and last in this one.
     fn take_rows(&mut self, _: &mut [Vec<u64>]) {}
+
+    /// It may take away the tiles that the cut in hand has saved so far. It is asked after each tile.
+    fn take_tiles(&mut self, _: &mut Vec<(TileId, Vec<u8>)>) {}
 
     /// It may copy a table's rows for the cut in hand from where they lie. If it says so, the cut leaves them out.
     fn copy_rows(&mut self, _table: usize, _lists: &[&[u64]]) -> bool {

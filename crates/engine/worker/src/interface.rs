@@ -67,6 +67,8 @@ pub enum Notice {
     NoRoom(String),
     /// By table, some of the rows of the next cut.
     Rows(Vec<Blocks>),
+    /// The first tiles of the cut in hand, which the worker has no room to keep.
+    Tiles(Vec<(TileId, Parcel)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -176,11 +178,15 @@ pub(super) struct RowClock<'a, H: Host> {
     /// Each table's rows, if a cut has had them copied, and the time that it took.
     pub copied: Vec<Blocks>,
     pub copying_took: Duration,
+    /// A cut's saved tiles are sent ahead whenever they take more than this.
+    pub room_for_tiles: usize,
+    saved_bytes: usize,
 }
 
 impl<'a, H: Host> RowClock<'a, H> {
     pub fn new(host: &'a mut H, tables: &'a [Table]) -> Self {
-        Self { host: HostClock(host), tables, copied: Vec::new(), copying_took: Duration::ZERO }
+        let (copied, copying_took, saved_bytes) = Default::default();
+        Self { host: HostClock(host), tables, copied, copying_took, room_for_tiles: usize::MAX, saved_bytes }
     }
 }
 
@@ -213,11 +219,23 @@ impl<H: Host> Clock for RowClock<'_, H> {
         true
     }
 
+    fn take_tiles(&mut self, tiles: &mut Vec<(TileId, Vec<u8>)>) {
+        self.saved_bytes += tiles.last().map_or(0, |(_, bytes)| bytes.len());
+        if self.saved_bytes > self.room_for_tiles {
+            self.saved_bytes = 0;
+            self.host.0.send_now(Notice::Tiles(parcel_up(std::mem::take(tiles))));
+        }
+    }
+
     fn take_rows(&mut self, rows: &mut [Vec<u64>]) {
         if rows.iter().any(|rows| !rows.is_empty()) {
             self.host.0.send_now(Notice::Rows(pack(rows.iter_mut().map(std::mem::take), self.tables)));
         }
     }
+}
+
+pub(super) fn parcel_up(tiles: Vec<(TileId, Vec<u8>)>) -> Vec<(TileId, Parcel)> {
+    tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect()
 }
 
 pub(super) fn pack(rows: impl IntoIterator<Item = Vec<u64>>, tables: &[Table]) -> Vec<Blocks> {
@@ -230,8 +248,9 @@ pub(super) fn pack(rows: impl IntoIterator<Item = Vec<u64>>, tables: &[Table]) -
 impl Cargo for Notice {
     fn parcels(&mut self) -> Vec<&mut Parcel> {
         let (tiles, rows) = match self {
-            Self::Cut(WorkerCut { tiles, rows, .. }) => (&mut tiles[..], rows),
-            Self::Rows(rows) => (&mut [][..], rows),
+            Self::Cut(WorkerCut { tiles, rows, .. }) => (&mut tiles[..], &mut rows[..]),
+            Self::Rows(rows) => (&mut [][..], &mut rows[..]),
+            Self::Tiles(tiles) => (&mut tiles[..], &mut [][..]),
             _ => return Vec::new(),
         };
         let states = tiles.iter_mut().map(|(_, state)| state);

@@ -1,5 +1,6 @@
 //! A worker's channels to others: numbered frames, the clocks that ride on them, and their counts for GVT.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ const QUIET_FLUSHES: u32 = 16;
 const MOST_NEIGHBOURS: usize = 16;
 /// Events that were sent this many steps before the horizon wake their receiver.
 const URGENT_STEPS: Time = 4;
-/// More tiles than this go in further frames, so that the receiver's buffer stays small.
+/// More of tiles than this goes in further frames, so that the buffers on their way stay small.
 const FRAME_BYTES: usize = 1 << 20;
 /// No fewer than a frame has besides its events and tiles.
 const HEADER_BYTES: usize = 64;
@@ -37,6 +38,17 @@ pub struct Frame<'a> {
     pub events: &'a [u8],
     #[serde(borrow, serialize_with = "as_list_of_bytes")]
     pub tiles: Vec<&'a [u8]>,
+    /// The next bytes of a tile that is too large for one frame. Its last bytes are the channel's next tile.
+    #[serde(serialize_with = "as_bytes")]
+    pub fragment: &'a [u8],
+}
+
+/// What a frame carries.
+#[derive(Default)]
+struct Load<'a> {
+    events: &'a [u8],
+    tiles: Vec<&'a [u8]>,
+    fragment: &'a [u8],
 }
 
 /// Left to itself, serde would write a slice one byte at a time.
@@ -87,6 +99,8 @@ pub struct FrameLedger {
     pub now_us: u64,
     /// Frames that have overtaken others, by sender and sequence. Until they are accepted, they count as in flight.
     waiting: BTreeMap<(WorkerId, u64), Vec<u8>>,
+    /// By sender: what has come of a tile. Its last frame is still in flight, and so holds GVT back.
+    fragments: BTreeMap<WorkerId, Vec<u8>>,
 }
 
 impl FrameLedger {
@@ -101,6 +115,7 @@ impl FrameLedger {
             early_tiles: false,
             now_us: 0,
             waiting: BTreeMap::new(),
+            fragments: BTreeMap::new(),
         }
     }
 
@@ -150,7 +165,17 @@ impl FrameLedger {
         enlist(&mut self.heard, from, std::mem::replace(&mut channel.clock_heard, frame.clock), frame.clock);
         self.account.count_received(frame.colour, 1);
         self.early_tiles |= !frame.tiles.is_empty() && frame.colour > self.round();
+        if !frame.fragment.is_empty() {
+            self.fragments.entry(from).or_default().extend_from_slice(frame.fragment);
+        }
         Ok(Some(frame))
+    }
+
+    /// Makes a tile of an accepted frame whole, if it began in earlier ones.
+    pub fn complete<'a>(&mut self, from: WorkerId, tile: &'a [u8]) -> Cow<'a, [u8]> {
+        let Some(mut whole) = self.fragments.remove(&from) else { return tile.into() };
+        whole.extend_from_slice(tile);
+        whole.into()
     }
 
     /// The next frame from a worker, if it has come already.
@@ -178,7 +203,12 @@ impl FrameLedger {
             let is_neighbour = channel.clock_told != Time::MAX || has_room;
             let is_last = batches.peek().is_none_or(|next| next.to != batch.to);
             let clock = (is_neighbour && is_last).then_some(clock);
-            outputs.push_back(self.frame(batch.to, clock, &batch.events, Vec::new(), is_urgent));
+            outputs.push_back(self.frame(
+                batch.to,
+                clock,
+                Load { events: &batch.events, ..Load::default() },
+                is_urgent,
+            ));
         }
         let mut news = Vec::new();
         for &to in &self.told {
@@ -190,21 +220,28 @@ impl FrameLedger {
             }
         }
         for (to, clock) in news {
-            outputs.push_back(self.frame(to, Some(clock), &[], Vec::new(), false));
+            outputs.push_back(self.frame(to, Some(clock), Load::default(), false));
         }
     }
 
     pub fn ship(&mut self, mut tiles: Vec<Released>, outputs: &mut VecDeque<WorkerOutput>) {
         tiles.sort_by_key(|tile| tile.to);
-        let mut tiles = tiles.iter().peekable();
-        while let Some(to) = tiles.peek().map(|tile| tile.to) {
-            let (mut load, mut bytes) = (Vec::new(), 0);
-            while let Some(tile) = tiles.next_if(|tile| tile.to == to && bytes < FRAME_BYTES) {
-                self.account.earliest_sent = self.account.earliest_sent.min(tile.next_time);
-                bytes += tile.bytes.len();
-                load.push(&tile.bytes[..]);
+        let mut tiles = tiles.into_iter().peekable();
+        while let Some(first) = tiles.next() {
+            let (to, early) = (first.to, first.bytes.len().saturating_sub(1) / FRAME_BYTES * FRAME_BYTES);
+            for fragment in first.bytes[..early].chunks(FRAME_BYTES) {
+                outputs.push_back(self.frame(to, None, Load { fragment, ..Load::default() }, true));
             }
-            outputs.push_back(self.frame(to, None, &[], load, true));
+            let (mut bytes, mut load) = (first.bytes.len() - early, vec![first]);
+            while let Some(tile) = tiles.next_if(|it| it.to == to && bytes + it.bytes.len() <= FRAME_BYTES) {
+                bytes += tile.bytes.len();
+                load.push(tile);
+            }
+            let next_times = load.iter().map(|tile| tile.next_time);
+            self.account.earliest_sent = next_times.fold(self.account.earliest_sent, Time::min);
+            let mut tiles = Vec::from_iter(load.iter().map(|tile| &tile.bytes[..]));
+            tiles[0] = &tiles[0][early..];
+            outputs.push_back(self.frame(to, None, Load { tiles, ..Load::default() }, true));
         }
     }
 
@@ -213,8 +250,7 @@ impl FrameLedger {
         &mut self,
         to: WorkerId,
         clock: Option<Time>,
-        events: &[u8],
-        tiles: Vec<&[u8]>,
+        Load { events, tiles, fragment }: Load,
         is_urgent: bool,
     ) -> WorkerOutput {
         let colour = self.round();
@@ -224,6 +260,7 @@ impl FrameLedger {
         }
         let room = HEADER_BYTES
             + events.len()
+            + fragment.len()
             + tiles.iter().map(|tile| size_of::<u64>() + tile.len()).sum::<usize>();
         let frame = Frame {
             epoch: self.epoch,
@@ -233,6 +270,7 @@ impl FrameLedger {
             sent_us: self.now_us,
             events,
             tiles,
+            fragment,
         };
         let bytes = postcard::to_io(&frame, Vec::with_capacity(room)).expect("a list takes any bytes");
         channel.frames_sent += 1;

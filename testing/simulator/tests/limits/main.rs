@@ -97,6 +97,17 @@ fn a_tile_moves_without_the_speculation_that_would_not_fit() {
 }
 
 #[test]
+fn a_large_tile_moves_in_small_frames() {
+    for bytes in [1 << 20, (2 << 20) - 70_000, 5 << 20] {
+        let model = Heavy { more_cells: bytes / 8, rewrites_cells: true, ..tokens(2, 30 * DELAY) };
+        let trial = Trial { steps: [DELAY / 4; 2], departure: Some(4), ..trial(model, &[8, 8]) };
+        let findings = finishes(&Trial { settings: Settings::default(), ..trial });
+        assert_eq!(findings.counters.lps_migrated, 1);
+        assert!((1 << 20..(1 << 20) + 100).contains(&findings.largest_frame), "{findings:?}");
+    }
+}
+
+#[test]
 fn a_crowded_tile_is_run_and_saved_without_many_copies() {
     keeps_to_its_budget(trial(Heavy { tokens_each: 140_000, rows: 1, ..tokens(1, 2 * DELAY) }, &[8]));
 }

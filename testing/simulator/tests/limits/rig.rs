@@ -8,7 +8,7 @@ use tidewarp_balance::{HostSample, Move};
 use tidewarp_checkpoint::{Counters, Parcel, Settings, Stowed};
 use tidewarp_kernel::{Catalog, CutSums};
 use tidewarp_messages::{Blocks, Pace, Poll, Report};
-use tidewarp_model::{Model, Time, WorkerId};
+use tidewarp_model::{Model, TileId, Time, WorkerId};
 use tidewarp_rows::{Block, BlockIndex, RowDigest, Tail};
 use tidewarp_worker::{Assignment, Host, Notice, Rest, Stamp, Worker, WorkerOutput};
 
@@ -39,6 +39,7 @@ pub struct Findings {
     pub peak_bytes: u64,
     pub state_bytes: u64,
     pub longest_silence: Duration,
+    pub largest_frame: usize,
     pub counters: Counters,
     /// Why the run stopped, if it did.
     pub stop: Option<String>,
@@ -154,6 +155,7 @@ impl Rig {
         while let Some(output) = self.workers[from].0.poll_output() {
             match &output {
                 WorkerOutput::Frame { to, bytes, .. } => {
+                    self.findings.largest_frame = self.findings.largest_frame.max(bytes.len());
                     self.call(*to as usize, |worker| worker.handle_frame(from as WorkerId, bytes, &mut Clock))
                 }
                 WorkerOutput::Notice(Notice::Report(report)) => self.report += report.clone(),
@@ -191,6 +193,7 @@ fn copy(blocks: &Blocks) -> Vec<Block> {
 
 thread_local! {
     pub static MACHINE_BYTES: Cell<Option<u64>> = const { Cell::new(None) };
+    pub static TILES_SENT_AHEAD: RefCell<Vec<TileId>> = const { RefCell::new(Vec::new()) };
     static SENT_AHEAD: RefCell<Vec<Vec<Block>>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -218,8 +221,13 @@ impl Host for Clock {
     }
 
     fn send_now(&mut self, notice: Notice) {
-        let Notice::Rows(rows) = &notice else { panic!("{notice:?}") };
-        free_of_charge(|| SENT_AHEAD.with_borrow_mut(|portions| portions.push(copy(&rows[0]))));
+        free_of_charge(|| match &notice {
+            Notice::Rows(rows) => SENT_AHEAD.with_borrow_mut(|portions| portions.push(copy(&rows[0]))),
+            Notice::Tiles(tiles) => {
+                TILES_SENT_AHEAD.with_borrow_mut(|all| all.extend(tiles.iter().map(|it| it.0)))
+            }
+            _ => panic!("{notice:?}"),
+        });
     }
 
     fn stow(&mut self, bytes: Vec<u8>) -> Parcel {

@@ -12,7 +12,7 @@ use tidewarp_worker::{Assignment, Notice, Rest, Worker, WorkerOutput};
 
 use crate::BUDGET;
 use crate::heap::Account;
-use crate::rig::Clock;
+use crate::rig::{Clock, TILES_SENT_AHEAD};
 
 const END: Time = 100;
 /// What a kernel keeps whatever its tiles hold.
@@ -191,5 +191,53 @@ fn a_state_that_outgrows_the_budget_in_one_tick_is_measured_in_time() {
             "{state:?} {}",
             heap.peak
         );
+    }
+}
+
+#[test]
+fn a_cut_of_a_state_that_does_not_compress_keeps_to_the_budget() {
+    const MEMORY: u64 = 128 << 20;
+    for percent in [10, 50, 78] {
+        let (item, pushes) = ([u64::MAX; 32], 64);
+        let lps = (MEMORY * percent / 100) as u32 / (size_of_val(&item) * pushes) as u32;
+        let model = Hoard { item, lps, ticks: 1, queues: 1, pushes, pops: 0, complaint: 0 };
+        let (mut kernel, all) = (kernel_of(model), Model::spec(&model).tiles());
+        run(&mut *kernel);
+        let saved = kernel.cut(2, &mut Duration::default).tiles;
+        let assignment = Assignment {
+            epoch: Default::default(),
+            worker: 0,
+            slot: 0,
+            scenario: Default::default(),
+            settings: Settings { memory: MEMORY, ..Settings::default() },
+            gvt: 2,
+            machines: vec![("here".into(), 1)],
+            owners: vec![0; all as usize],
+            saved_tiles: None,
+            workers_beside: 0,
+            is_wary: false,
+        };
+        let (catalog, mut heap): (Catalog, _) = (Arc::new(move |_| Ok(Arc::new(model))), Account::default());
+        let (pace, moves) = (Pace { step: 1, window: 8, slack: 0 }, Vec::new());
+        let (cut, measure, was_tick_clear) = (Some(0), false, true);
+        let poll =
+            Poll { round: 1, gvt: 2, cut, moves, measure, was_tick_clear, pace, stop: None, sent_us: 0 };
+        let mut worker = heap.charge(|| {
+            let saved_tiles = Some(saved.iter().map(|(_, bytes)| bytes.clone().into()).collect());
+            let mut worker =
+                Worker::new(Assignment { saved_tiles, ..assignment }, &catalog, &mut Clock).unwrap();
+            worker.handle_poll(&poll, &mut Clock);
+            worker
+        });
+        assert!(crate::PROGRAM_BYTES + heap.peak as u64 <= MEMORY, "{percent}%: {}", heap.peak);
+
+        let mut tiles = TILES_SENT_AHEAD.take();
+        assert_eq!(tiles.is_empty(), percent == 10, "only a want of room makes a worker wait for its agent");
+        while let Some(output) = worker.poll_output() {
+            if let WorkerOutput::Notice(Notice::Cut(cut)) = output {
+                tiles.extend(cut.tiles.iter().map(|it| it.0));
+            }
+        }
+        assert!(tiles.into_iter().eq(0..all));
     }
 }

@@ -8,6 +8,8 @@
 //!
 //! Runs share a machine only if its memory holds all their workers' budgets. No later run passes one that waits for memory,
 //! unless it has a higher priority.
+//!
+//! What it costs to serve the queue does not grow with its length, since only the [`front`] of each class is looked at.
 
 mod memory;
 mod priority;
@@ -19,16 +21,20 @@ use std::time::Duration;
 use memory::Reservations;
 pub use priority::GiveWay;
 use priority::Precedence;
+use tidewarp_catalog::{Class, Line};
 use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, Priority, RunId, Settings};
 use tidewarp_messages::validation::MOST_WORKERS_ON_A_MACHINE;
 
 use super::roster::Roster;
 use super::spacing::Spacing;
+use crate::record::packed_size;
 use crate::{Entry, Record, Turn};
 
 /// The allotment of a run that has the cluster to itself, and so takes in any machine that joins.
 pub const ALL_MACHINES: u32 = u32::MAX;
 const MOST_ALLOTMENTS: u32 = 10;
+/// With this many runs waiting, more would change no allotment.
+const FRONT: usize = (MOST_ALLOTMENTS * (MOST_ALLOTMENTS + 1)) as usize;
 const FEWEST_MACHINES: u32 = 2;
 /// With a quarter more, the main job still fits the default budget, but its tiles keep moving to make room.
 const LPS_FOR_A_CORE: u32 = 100_000;
@@ -41,16 +47,13 @@ struct Wish {
     priority: Priority,
 }
 
-type Class = (Priority, u32);
-
 impl Wish {
     fn of(Demand { lps, runs_at_once, .. }: Demand, priority: Priority) -> Self {
         Self { lps, runs_at_once, priority }
     }
 
-    /// The sizes end at 4,096, 65,536 and 1,048,576 LPs.
     fn class(self) -> Class {
-        (self.priority, self.lps.max(1).ilog(16).clamp(2, 5))
+        Class::of(self.priority, self.lps)
     }
 }
 
@@ -145,11 +148,11 @@ impl Queue {
         if self.started.contains_key(&run) { Turn::Started } else { Turn::Queued }
     }
 
-    /// Starts each of these queued runs that may start, and gives those.
+    /// Starts each queued run that has no job and may start, and gives those.
     pub fn serve(
         &mut self,
         now: Duration,
-        mut queued: Vec<Entry>,
+        has_job: impl Fn(RunId) -> bool,
         record: &mut Record,
         pool: &Pool,
     ) -> Vec<Entry> {
@@ -157,36 +160,63 @@ impl Queue {
         self.memory.solitary.retain(goes_on);
         self.without_room_since.retain(|run, _| goes_on(run));
         self.first_for_memory = None;
-        self.precedence.review(now, record);
-        queued.sort_by_key(|entry| Reverse(self.priority_of(entry)));
-        queued.retain(|entry| {
-            let (run, wish) = (entry.run(), self.wish_of(entry));
-            let turn = self.turn_of(run, wish, record, pool).filter(|_| !self.at_end.contains(&run));
-            let Some(settings) = turn.map(|_| settings_of(entry)) else { return false };
-            match self.offer(run, entry.demand, &settings, record, pool) {
+        self.precedence.review(now);
+        let (mut served, mut waiting_classes) = (Vec::new(), BTreeSet::new());
+        let (room, mut taken) = (record.room_for_work(), 0);
+        for (class, run) in front(record, |entry| self.may_be_passed(entry.run())) {
+            if taken >= room(class.priority) {
+                break;
+            }
+            if waiting_classes.contains(&class) || has_job(run) || self.at_end.contains(&run) {
+                continue;
+            }
+            let entry = record.entry(run).expect("it is queued").clone();
+            let settings = settings_of(&entry);
+            match self.offer_machines(run, entry.demand, &settings, record, pool) {
                 Offer::Allotment(allotment) => {
                     self.start(run, entry.demand, &settings, Some(allotment), Vec::new());
                     record.enter(Entry { turn: Turn::Started, ..entry.clone() });
+                    taken += packed_size(&(run, &entry));
+                    served.push(entry);
+                    continue;
                 }
-                Offer::NoMemory => self.first_for_memory = Some((run, wish.priority)),
+                Offer::NoMemory => self.first_for_memory = Some((run, class.priority)),
                 Offer::NotItsTurn => {}
             }
-            self.started.contains_key(&run)
-        });
+            waiting_classes.extend((!self.may_be_passed(run)).then_some(class));
+        }
         self.precedence.giving_way = self.in_the_way();
         if let Some(entry) = self.first_for_memory.and_then(|(run, _)| record.entry(run)) {
             let (runs, why) =
                 (self.to_make_room_for(entry, pool), GiveWay { to: entry.run(), needs_memory: true });
             self.precedence.giving_way.extend(runs.into_iter().map(|run| (run, why)));
         }
-        queued
+        served
     }
 
-    fn wish_of(&self, entry: &Entry) -> Wish {
-        Wish::of(entry.demand, self.priority_of(entry))
+    /// Notes the runs that [`Self::at_end`] is to have, as far as they could hold up others or be taken for unread.
+    pub fn find_ends(&mut self, record: &Record, is_at_end: impl Fn(&Entry) -> bool) {
+        let front = front(record, |entry| self.aside.contains(&entry.run()) || is_at_end(entry));
+        let others = record.runs.line(Line::AtWork).chain(record.runs.line(Line::Unread));
+        let entries = front.into_iter().filter_map(|(_, run)| record.entry(run)).chain(others);
+        self.at_end = entries.filter(|entry| is_at_end(entry)).map(Entry::run).collect();
     }
 
     pub fn offer(
+        &self,
+        run: RunId,
+        demand: Demand,
+        settings: &Settings,
+        record: &Record,
+        pool: &Pool,
+    ) -> Offer {
+        match self.offer_machines(run, demand, settings, record, pool) {
+            Offer::Allotment(_) if record.room_for_work()(settings.priority) == 0 => Offer::NotItsTurn,
+            offer => offer,
+        }
+    }
+
+    fn offer_machines(
         &self,
         run: RunId,
         demand: Demand,
@@ -208,11 +238,10 @@ impl Queue {
 
     /// The allotment that a run may start with, if its turn has come, and the machines that it may choose from.
     fn turn_of(&self, run: RunId, demand: Wish, record: &Record, whole: &Pool) -> Option<(u32, Pool)> {
-        let mut queued = record.unfinished().filter(|entry| {
-            entry.is_queued()
-                && self.wish_of(entry).class() == demand.class()
-                && (entry.run() == run || !self.may_be_passed(entry.run()))
-        });
+        let mut queued = record
+            .runs
+            .line(Line::Queued(demand.class()))
+            .filter(|entry| entry.run() == run || !self.may_be_passed(entry.run()));
         if queued.next().is_some_and(|first| first.run() != run)
             || self.first_for_memory.is_some_and(|(it, priority)| it != run && priority >= demand.priority)
         {
@@ -233,7 +262,8 @@ impl Queue {
         let limit =
             limits.filter_map(|demand| demand.runs_at_once).map(in_this_pool).min().unwrap_or(u32::MAX);
         let room = limit.saturating_sub(self.class_of(demand).count() as u32);
-        let waiting = 1 + queued.take_while(|entry| entry.demand.runs_at_once.is_none()).count() as u32;
+        let waiting =
+            1 + queued.take(FRONT).take_while(|entry| entry.demand.runs_at_once.is_none()).count() as u32;
         let most = if is_confined { pool.machines() } else { ALL_MACHINES };
         let allotment = match demand.runs_at_once {
             _ if room == 0 => return None,
@@ -245,10 +275,13 @@ impl Queue {
 
     /// The queued runs of its class or of a lower priority, and all while one waits for memory.
     pub fn kept_waiting_by<'a>(&'a self, run: RunId, record: &'a Record) -> impl Iterator<Item = &'a Entry> {
-        let class = record.entry(run).map(|entry| self.wish_of(entry).class());
-        let others = record.unfinished().filter(move |it| it.is_queued() && it.run() != run);
-        let is_behind = move |its: Class| class.is_some_and(|own| its == own || its.0 < own.0);
-        others.filter(move |it| self.first_for_memory.is_some() || is_behind(self.wish_of(it).class()))
+        let class = record.entry(run).map(|entry| Class::of(self.priority_of(entry), entry.demand.lps));
+        let is_behind = move |its: &Class| {
+            self.first_for_memory.is_some()
+                || class.is_some_and(|own| *its == own || its.priority < own.priority)
+        };
+        let lines = record.runs.queued_classes().filter(is_behind).map(Line::Queued);
+        lines.flat_map(|line| record.runs.line(line)).filter(move |it| it.run() != run)
     }
 
     /// For an operator, of a run that is queued.
@@ -417,6 +450,22 @@ impl Queue {
     fn class_of(&self, demand: Wish) -> impl Iterator<Item = &Started> {
         self.started.values().filter(move |other| other.demand.class() == demand.class())
     }
+}
+
+/// The queued runs of each class, up to the [`FRONT`]th that may not be passed. They are in the order in
+/// which they are served.
+fn front(record: &Record, may_be_passed: impl Fn(&Entry) -> bool) -> Vec<(Class, RunId)> {
+    let mut front = Vec::new();
+    for class in record.runs.queued_classes() {
+        let mut left = FRONT;
+        let entries = record.runs.line(Line::Queued(class)).take_while(|entry| {
+            left -= usize::from(!may_be_passed(entry));
+            left > 0
+        });
+        front.extend(entries.map(|entry| (class, entry.submitted, entry.run())));
+    }
+    front.sort_unstable_by_key(|&(class, submitted, run)| (Reverse(class.priority), submitted, run));
+    front.into_iter().map(|(class, _, run)| (class, run)).collect()
 }
 
 /// Those of a run that only its manifests tell of are not known until it has had an epoch, which it gets at once.

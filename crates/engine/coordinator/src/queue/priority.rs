@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_catalog::{Detail, Stamp};
 use tidewarp_checkpoint::{Address, Priority, RunId};
 
 use super::{Pool, Queue, Wish, settings_of};
-use crate::{Entry, Record};
+use crate::Entry;
 
 /// A study submits its next run within this time. To start others in between would only slow it.
 const HOLD_AFTER_THE_END: Duration = Duration::from_secs(2);
@@ -22,26 +21,14 @@ pub struct GiveWay {
 
 #[derive(Default)]
 pub struct Precedence {
-    /// Of the unfinished runs, each as of that change to its entry, since settings are slow to decode.
-    priorities: BTreeMap<RunId, (Stamp, Priority)>,
     /// The machines of runs that have just ended, and from the next review, until when they are held.
     lately_held: Vec<(Priority, Vec<Address>, Option<Duration>)>,
     pub giving_way: BTreeMap<RunId, GiveWay>,
 }
 
 impl Precedence {
-    pub fn review(&mut self, now: Duration, record: &Record) {
-        // One that was entered from its manifests gains its settings with no new stamp.
-        let known = record.unfinished().filter(|it| !matches!(it.detail, Detail::Kept { .. }));
-        self.priorities = known.map(|it| (it.run(), (it.changed, self.priority_of(it)))).collect();
+    pub fn review(&mut self, now: Duration) {
         self.lately_held.retain_mut(|(.., until)| now < *until.get_or_insert(now + HOLD_AFTER_THE_END));
-    }
-
-    pub fn priority_of(&self, entry: &Entry) -> Priority {
-        match self.priorities.get(&entry.run()) {
-            Some(&(changed, priority)) if changed == entry.changed => priority,
-            _ => settings_of(entry).priority,
-        }
     }
 
     pub fn note_end(&mut self, priority: Priority, machines: Vec<Address>) {
@@ -51,7 +38,7 @@ impl Precedence {
 
 impl Queue {
     pub fn priority_of(&self, entry: &Entry) -> Priority {
-        self.precedence.priority_of(entry)
+        settings_of(entry).priority
     }
 
     pub fn must_give_way(&self, run: RunId) -> Option<GiveWay> {

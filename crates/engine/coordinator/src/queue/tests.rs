@@ -57,8 +57,7 @@ impl Rig {
 
     /// Starts every run that may start, and gives their allotments.
     fn serve(&mut self) -> Vec<u32> {
-        let queued: Vec<_> = self.record.unfinished().filter(|it| it.is_queued()).cloned().collect();
-        let started = self.queue.serve(self.now, queued, &mut self.record, &self.pool);
+        let started = self.queue.serve(self.now, |_| false, &mut self.record, &self.pool);
         started.iter().filter_map(|it| self.queue.started[&it.run()].allotment).collect()
     }
 
@@ -298,5 +297,56 @@ fn runs_of_one_worker_are_ended_for_an_urgent_runs_memory_only_as_far_as_that_is
 fn a_coordinator_that_has_heard_no_machine_starts_nothing_beside_an_urgent_run() {
     let mut rig = Rig::new(0, &[TOWN, TOWN, at_once(2)]);
     rig.ask(0, Settings { priority: Priority::Urgent, ..Settings::default() });
+    assert_eq!(rig.serve().len(), 1);
+}
+
+#[test]
+fn the_runs_that_a_review_looks_at_do_not_grow_with_the_queue() {
+    let looks = |each: u64| {
+        let mut rig = Rig::new(4, &vec![TOWN; 2 * each as usize]);
+        (0..each).for_each(|run| rig.ask(run, Settings { priority: Priority::Low, ..Settings::default() }));
+        let looks = std::cell::Cell::new(0);
+        let look = || looks.replace(looks.get() + 1) == u32::MAX;
+        rig.queue.find_ends(&rig.record, |_| look());
+        let served = rig.queue.serve(rig.now, |_| look(), &mut rig.record, &rig.pool);
+        assert_eq!(Vec::from_iter(served.iter().map(|it| it.run().0)), [each, each + 1]);
+        looks.get()
+    };
+    assert_eq!(looks(200), looks(2000));
+}
+
+#[test]
+fn runs_behind_the_front_would_change_no_allotment() {
+    for machines in 1..130 {
+        let (rig, wish) = (Rig::new(machines, &[]), Wish::of(TOWN, Priority::Normal));
+        let allotment = |waiting| rig.queue.even_allotment(wish, waiting, &rig.pool);
+        assert!((FRONT as u32..400).all(|waiting| allotment(waiting) == allotment(u32::MAX)), "{machines}");
+    }
+}
+
+#[test]
+fn any_number_of_runs_that_need_no_workers_are_passed() {
+    let last = 3 * FRONT as u64;
+    let mut rig = Rig::new(4, &vec![TOWN; last as usize + 1]);
+    rig.queue.find_ends(&rig.record, |entry| entry.run().0 < last);
+    assert_eq!((rig.serve(), rig.queue.turn(RunId(last))), (vec![ALL_MACHINES], Turn::Started));
+}
+
+#[test]
+fn the_runs_at_work_do_not_outgrow_the_record_nor_keep_out_an_urgent_one() {
+    const RUNS: u64 = 6000;
+    let mut rig = Rig::new(2, &vec![at_once(u32::MAX - 1); RUNS as usize]);
+    rig.pool.0.values_mut().for_each(|it| it.memory_bytes = u64::MAX);
+    (0..RUNS).for_each(|run| rig.ask(run, Settings::default()));
+    while !rig.serve().is_empty() {}
+    rig.record.trim(0, rig.record.revision);
+    let at_work = rig.record.working.len();
+    assert!(rig.record.encode().len() < 600 << 10 && at_work > 600, "{at_work}");
+    assert_eq!(rig.offer(at_work as u64, at_once(u32::MAX - 1)), Offer::NotItsTurn);
+    assert!(rig.record.has_room_to_note(RunId(0)));
+
+    rig.alter(0, |it| it.outcome = Outcome::Finished);
+    assert_eq!(rig.serve_after(0).len(), 1);
+    rig.ask(RUNS - 1, Settings { priority: Priority::Urgent, ..Settings::default() });
     assert_eq!(rig.serve().len(), 1);
 }

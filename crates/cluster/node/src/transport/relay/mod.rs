@@ -22,7 +22,9 @@ use super::shared::{Endpoint, Segment, Signal};
 const WAKER: Token = Token(usize::MAX - 1);
 /// One read takes in whatever a socket usually has.
 const READ_BYTES: usize = 128 << 10;
-const MOST_BUFFERED_BYTES: usize = 16 << 20;
+/// What may wait for the workers, and as much again for the links: this part of the agent's memory, within these bounds.
+const BUFFERS_IN_THE_BUDGET: u64 = 32;
+const BUFFERED_BYTES: [u64; 2] = [1 << 20, 16 << 20];
 /// How soon whatever had no room is tried again.
 const RETRY: Duration = Duration::from_millis(1);
 
@@ -46,8 +48,10 @@ impl RelayThread {
         segment: Arc<Segment>,
         callers: Receiver<TcpStream>,
         credentials: &Credentials,
+        budget_bytes: u64,
     ) -> io::Result<Self> {
-        let (relay, poll) = (Relay::new(assignment, MOST_BUFFERED_BYTES), Poll::new()?);
+        let most_bytes = (budget_bytes / BUFFERS_IN_THE_BUDGET).clamp(BUFFERED_BYTES[0], BUFFERED_BYTES[1]);
+        let (relay, poll) = (Relay::new(assignment, most_bytes as usize), Poll::new()?);
         let [_, waker] = segment.descriptors();
         poll.registry().register(&mut SourceFd(&waker.as_raw_fd()), WAKER, Interest::READABLE)?;
         Ok(Self {
@@ -182,7 +186,7 @@ mod tests {
         let (_, callers) = std::sync::mpsc::channel();
         let credentials = Credentials::generate(&["127.0.0.1"]).unwrap();
         let thread =
-            RelayThread::new(&assignment, Go::default(), segment.clone(), callers, &credentials).unwrap();
+            RelayThread::new(&assignment, Go::default(), segment.clone(), callers, &credentials, 0).unwrap();
         let mut told = None;
         thread.run(|failure| {
             told = Some(failure);
