@@ -45,6 +45,7 @@ pub enum Mark {
     Retreat,
     CutForMemory,
     RowsSentAhead,
+    TileSavedInPieces,
     Forwarding,
     /// A tile came before the poll that moves it.
     EarlyTile,

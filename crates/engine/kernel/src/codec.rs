@@ -4,7 +4,7 @@ use bytemuck::Pod;
 use tidewarp_model::Envelope;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::compression::{Compressor, decompress_into};
+use crate::compression::{Compressor, GROUP_BYTES, PIECE_BYTES, decompress_into};
 
 /// The buffers that a larger tile needed are given back.
 const KEPT_BYTES: usize = 1 << 20;
@@ -39,8 +39,6 @@ impl Writer {
 
     pub fn list<T: Pod>(&mut self, values: &[T]) {
         self.count(values.len());
-        // One more byte, for the tag that follows a tile's events.
-        self.plain.reserve(size_of_val(values) + 1);
         self.slice(values);
     }
 
@@ -57,6 +55,70 @@ impl Writer {
         }
         self.plain.clear();
         bytes
+    }
+}
+
+/// Lets a large tile leave as it is written. What stays is its beginning, which is known only at the end.
+pub struct Outlet<'a> {
+    /// The most that the writer may hold.
+    pub room: usize,
+    /// Takes the next bytes of the compressed tile that follow its beginning.
+    take: &'a mut dyn FnMut(Vec<u8>),
+    plain_bytes: usize,
+    tags: Vec<u8>,
+}
+
+impl<'a> Outlet<'a> {
+    pub fn new(room: usize, take: &'a mut dyn FnMut(Vec<u8>)) -> Self {
+        Self { room: room.max(PIECE_BYTES), take, plain_bytes: 0, tags: Vec::new() }
+    }
+
+    #[inline]
+    pub fn relieve(&mut self, writer: &mut Writer) {
+        if writer.plain.len() >= self.room {
+            self.let_out(writer.plain.len() / GROUP_BYTES * GROUP_BYTES, writer);
+        }
+    }
+
+    /// Writes values whose number the reader knows. `amend` is given the position and the bytes of each stretch of them.
+    pub fn slice<T: Pod>(
+        &mut self,
+        values: &[T],
+        writer: &mut Writer,
+        mut amend: impl FnMut(usize, &mut [u8]),
+    ) {
+        let mut position = 0;
+        while position < values.len() {
+            let start = writer.plain.len();
+            let count =
+                (self.room.saturating_sub(start) / size_of::<T>().max(1)).clamp(1, values.len() - position);
+            writer.slice(&values[position..][..count]);
+            amend(position, &mut writer.plain[start..]);
+            self.relieve(writer);
+            position += count;
+        }
+    }
+
+    /// As [`Writer::finish`], but without what has been taken.
+    pub fn finish(mut self, writer: &mut Writer) -> Vec<u8> {
+        if self.plain_bytes == 0 {
+            return writer.finish();
+        }
+        self.let_out(writer.plain.len(), writer);
+        *writer = Writer::default();
+        self.tags.splice(..0, (self.plain_bytes as u64).to_le_bytes());
+        self.tags
+    }
+
+    #[cold]
+    fn let_out(&mut self, bytes: usize, writer: &mut Writer) {
+        for piece in writer.plain[..bytes].chunks(PIECE_BYTES) {
+            let (tags, data) = writer.compressor.encode(piece);
+            self.tags.extend_from_slice(tags);
+            (self.take)(data.to_vec());
+        }
+        writer.plain.drain(..bytes);
+        self.plain_bytes += bytes;
     }
 }
 

@@ -8,10 +8,10 @@ use svb::u32::U32Variant0124;
 use crate::Garbled;
 
 /// Four words share a byte of tags.
-const GROUP_BYTES: usize = 16;
+pub(crate) const GROUP_BYTES: usize = 16;
 const LENGTH_BYTES: usize = size_of::<u64>();
 /// More than this is compressed in pieces, so that the buffers stay small.
-const PIECE_BYTES: usize = 512 << 10;
+pub(crate) const PIECE_BYTES: usize = 512 << 10;
 
 /// It keeps its memory from one tile to the next.
 #[derive(Default)]
@@ -38,7 +38,7 @@ impl Compressor {
     }
 
     /// Gives the tags and the words' bytes.
-    fn encode(&mut self, plain: &[u8]) -> (&[u8], &[u8]) {
+    pub(crate) fn encode(&mut self, plain: &[u8]) -> (&[u8], &[u8]) {
         let groups = plain.len().div_ceil(GROUP_BYTES);
         self.words.resize(4 * groups, 0);
         let (filled, padding) = bytemuck::cast_slice_mut(&mut self.words).split_at_mut(plain.len());

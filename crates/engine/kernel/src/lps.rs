@@ -1,6 +1,5 @@
 //! The memory of a tile's LPs: what handlers change, and rollback changes back.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -9,7 +8,7 @@ use tidewarp_model::{
     Changes, LpId, LpSet, Memory, Model, Prefetcher, QueueSums, Queues, aligned_vec, prefetch,
 };
 
-use crate::codec::{Garbled, Reader, Writer};
+use crate::codec::{Garbled, Outlet, Reader, Writer};
 use crate::history::Chain;
 
 const CACHE_LINE: usize = 64;
@@ -178,7 +177,7 @@ impl<M: Model> Lps<M> {
 
     pub fn snapshot(&self) -> Snapshot<'_, M> {
         let states = self.records.iter().map(|record| record.state).collect();
-        Snapshot { lps: self, states, cells: Cow::Borrowed(&self.cells), queues: BTreeMap::new() }
+        Snapshot { lps: self, states, cells: Vec::new(), queues: BTreeMap::new() }
     }
 
     /// Fills in LPs that are still zeroed.
@@ -199,37 +198,56 @@ impl<M: Model> Lps<M> {
     }
 }
 
-/// A tile's LPs, which can be taken back without touching them. Cells and queues are copied only if they change.
+/// A tile's LPs, which can be taken back without touching them. Queues are copied only if they change, and cells never.
 pub struct Snapshot<'a, M: Model> {
     lps: &'a Lps<M>,
     states: Vec<M::State>,
-    cells: Cow<'a, [M::Cell]>,
+    /// For each event that is taken back, newest first: where its LP's cells begin, and what it saved of them.
+    cells: Vec<(usize, SavedCells<'a, M>)>,
     queues: BTreeMap<usize, Queues<M::Item>>,
 }
 
-impl<M: Model> Snapshot<'_, M> {
+type SavedCells<'a, M> = &'a [(u32, <M as Model>::Cell)];
+
+impl<'a, M: Model> Snapshot<'a, M> {
     /// As [`Lps::restore`].
-    pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<M>) {
+    pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<'a, M>) {
         let (index, mut none) = (self.lps.index(lp), Queues::default());
         let queues = match changes.queues {
             [] => &mut none,
             _ => self.queues.entry(index).or_insert_with(|| self.lps.queues[index].clone()),
         };
         self.states[index] = state;
-        let cells = &mut self.cells.to_mut()[self.lps.layout.cells_of(index)];
-        changes.undo(cells, queues, &mut QueueSums::default());
+        if !changes.cells.is_empty() {
+            let start = self.lps.layout.cells_of(index).start - self.lps.layout.first as usize;
+            self.cells.push((start, changes.cells));
+        }
+        Changes::<M> { cells: &[], ..changes }.undo(&mut [], queues, &mut QueueSums::default());
     }
 
-    pub fn encode(self, writer: &mut Writer) {
-        self.states.iter().for_each(|state| writer.value(state));
-        writer.slice(&self.cells[self.lps.layout.first as usize..]);
+    pub fn encode(self, writer: &mut Writer, outlet: &mut Outlet) {
+        outlet.slice(&self.states, writer, |_, _| {});
+        outlet.slice(&self.lps.cells[self.lps.layout.first as usize..], writer, |first, bytes| {
+            for &(start, saved) in &self.cells {
+                for (cell, before) in saved.iter().rev() {
+                    let place =
+                        (start + *cell as usize).checked_sub(first).map(|it| it * size_of_val(before));
+                    if let Some(bytes) = place.and_then(|it| bytes.get_mut(it..it + size_of_val(before))) {
+                        bytes.copy_from_slice(bytemuck::bytes_of(before));
+                    }
+                }
+            }
+        });
         let mut changed = self.queues.iter().peekable();
         for (index, queues) in self.lps.queues.iter().enumerate() {
             let queues = changed.next_if(|it| *it.0 == index).map_or(queues, |it| it.1);
             writer.count(queues.len());
             for queue in queues.iter() {
                 writer.count(queue.len());
-                queue.iter().for_each(|item| writer.value(item));
+                for item in queue.iter() {
+                    writer.value(item);
+                    outlet.relieve(writer);
+                }
             }
         }
     }

@@ -28,6 +28,16 @@ pub trait Clock {
     /// come first in the table's next portion, and last in this one.
     fn take_rows(&mut self, _: &mut [Vec<u64>]) {}
 
+    /// A tile that is larger than this leaves a cut through [`Self::take_tile_end`].
+    fn room_for_a_tile(&mut self) -> usize {
+        usize::MAX
+    }
+
+    /// Takes the next bytes of such a tile. They all follow those that the cut then has of it.
+    fn take_tile_end(&mut self, _: TileId, _: Vec<u8>) {
+        unreachable!("every tile has room")
+    }
+
     /// It may take away the tiles that the cut in hand has saved so far. It is asked after each tile.
     fn take_tiles(&mut self, _: &mut Vec<(TileId, Vec<u8>)>) {}
 

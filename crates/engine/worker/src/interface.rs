@@ -69,6 +69,8 @@ pub enum Notice {
     Rows(Vec<Blocks>),
     /// The first tiles of the cut in hand, which the worker has no room to keep.
     Tiles(Vec<(TileId, Parcel)>),
+    /// The next bytes of a tile that is too large to hold even by itself. They all follow those that the cut has of it.
+    TileEnd(TileId, Parcel),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -219,6 +221,14 @@ impl<H: Host> Clock for RowClock<'_, H> {
         true
     }
 
+    fn room_for_a_tile(&mut self) -> usize {
+        self.room_for_tiles
+    }
+
+    fn take_tile_end(&mut self, tile: TileId, bytes: Vec<u8>) {
+        self.host.0.send_now(Notice::TileEnd(tile, bytes.into()));
+    }
+
     fn take_tiles(&mut self, tiles: &mut Vec<(TileId, Vec<u8>)>) {
         self.saved_bytes += tiles.last().map_or(0, |(_, bytes)| bytes.len());
         if self.saved_bytes > self.room_for_tiles {
@@ -251,6 +261,7 @@ impl Cargo for Notice {
             Self::Cut(WorkerCut { tiles, rows, .. }) => (&mut tiles[..], &mut rows[..]),
             Self::Rows(rows) => (&mut [][..], &mut rows[..]),
             Self::Tiles(tiles) => (&mut tiles[..], &mut [][..]),
+            Self::TileEnd(_, bytes) => return vec![bytes],
             _ => return Vec::new(),
         };
         let states = tiles.iter_mut().map(|(_, state)| state);

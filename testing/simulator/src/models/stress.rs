@@ -43,6 +43,8 @@ pub struct Stress<const WORDS: usize> {
     doom: Time,
     /// What each tile claims to take of the memory budget.
     tile_bytes: usize,
+    /// Further cells of each LP, which do not compress.
+    ballast: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
@@ -77,6 +79,7 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
                 closing_rows: root.get("closing_rows").or(0).integer(0..=u32::MAX.into())?,
                 doom: number("doom")?,
                 tile_bytes: number("tile_bytes")? as usize,
+                ballast: root.get("ballast").or(0).integer(0..=u32::MAX as usize)?,
             })
         })
     }
@@ -104,7 +107,7 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
     }
 
     fn cells(&self, _constants: &usize, lp: LpId) -> usize {
-        1 + lp as usize % 3
+        1 + lp as usize % 3 + self.ballast
     }
 
     fn position(&self, lps: std::ops::Range<LpId>) -> Option<[f32; 2]> {
@@ -115,6 +118,7 @@ impl<const WORDS: usize> Model for Stress<WORDS> {
     fn start(&self, lp: &mut Context<Self>) {
         let token = mix(self.seed ^ mix(lp.id().into()));
         *lp.cell_mut(0) = token;
+        (1..=self.ballast).for_each(|cell| *lp.cell_mut(cell) = mix(token ^ cell as u64));
         lp.send(lp.id(), self.delay(token) - 1, Transfer { kind: OPEN, account: lp.id(), token });
     }
 

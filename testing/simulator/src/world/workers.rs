@@ -498,6 +498,7 @@ impl World<'_> {
                 self.mark_times(Mark::CutForMemory, report.wants_cut.into());
             }
             Notice::Rows(_) => self.mark(Mark::RowsSentAhead),
+            Notice::TileEnd(..) => self.mark(Mark::TileSavedInPieces),
             Notice::Trouble(reason) => panic!("a worker failed: {reason}"),
             _ => {}
         }

@@ -226,6 +226,7 @@ impl Host for Clock {
             Notice::Tiles(tiles) => {
                 TILES_SENT_AHEAD.with_borrow_mut(|all| all.extend(tiles.iter().map(|it| it.0)))
             }
+            Notice::TileEnd(..) => {}
             _ => panic!("{notice:?}"),
         });
     }

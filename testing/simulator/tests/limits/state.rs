@@ -12,6 +12,7 @@ use tidewarp_worker::{Assignment, Notice, Rest, Worker, WorkerOutput};
 
 use crate::BUDGET;
 use crate::heap::Account;
+use crate::model::{DELAY, Heavy};
 use crate::rig::{Clock, TILES_SENT_AHEAD};
 
 const END: Time = 100;
@@ -240,4 +241,47 @@ fn a_cut_of_a_state_that_does_not_compress_keeps_to_the_budget() {
         }
         assert!(tiles.into_iter().eq(0..all));
     }
+}
+
+#[test]
+fn a_cut_of_one_large_tile_that_is_ahead_of_gvt_keeps_to_the_budget() {
+    const MEMORY: u64 = 64 << 20;
+    let more_cells = (MEMORY * 6 / 10 / 8) as usize;
+    let model = Heavy { more_cells, cell_writes: 1, ..crate::tokens(1, 10 * DELAY) };
+    let assignment = Assignment {
+        epoch: Default::default(),
+        worker: 0,
+        slot: 0,
+        scenario: Default::default(),
+        settings: Settings { memory: MEMORY, ..Settings::default() },
+        gvt: 0,
+        machines: vec![("here".into(), 1)],
+        owners: vec![0],
+        saved_tiles: None,
+        workers_beside: 0,
+        is_wary: false,
+    };
+    let (catalog, mut heap): (Catalog, _) =
+        (Arc::new(move |_| Ok(Arc::new(model.clone()))), Account::default());
+    let mut worker = heap.charge(|| Worker::new(assignment, &catalog, &mut Clock).unwrap());
+    for (round, gvt, cut) in [(1, 0, None), (2, DELAY, Some(0))] {
+        let (pace, moves) = (Pace { step: DELAY, window: 8, slack: 0 }, Vec::new());
+        let poll = Poll {
+            round,
+            gvt,
+            cut,
+            moves,
+            measure: false,
+            was_tick_clear: true,
+            pace,
+            stop: None,
+            sent_us: 0,
+        };
+        heap.charge(|| {
+            worker.handle_poll(&poll, &mut Clock);
+            while worker.work(&mut Clock) == Rest::None {}
+        });
+        assert!(worker.position() > 2 * DELAY);
+    }
+    assert!(crate::PROGRAM_BYTES + heap.peak as u64 <= MEMORY, "{}", heap.peak);
 }

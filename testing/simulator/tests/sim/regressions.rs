@@ -181,6 +181,22 @@ fn ticks_that_are_run_for_good_keep_the_promises_through_faults_and_moves() {
     assert!(stories.filter(|story| story.marks.contains_key(&Mark::RowsSentAhead)).count() >= 8);
 }
 
+/// They leave a cut in pieces, and move in several frames.
+#[test]
+fn tiles_that_are_large_for_their_budgets_keep_the_promises_through_faults_and_moves() {
+    let plans = (1..=12).map(|seed| {
+        let subject = Subject::of::<Stress<1>>(&format!(
+            "seed = {seed}\nlps = 4\ntile_bits = 1\nstart = 0\nend = 2000\nlongest_delay = 10\necho_rows = 1\n\
+             ballast = 150_000\ndoom = 2000\ntile_bytes = 0"
+        ));
+        let mut plan = Plan { subject, ..Plan::draw_plain(seed) };
+        (plan.settings.memory, plan.settings.churn) = (16 << 20, 0.5);
+        plan
+    });
+    let stories = plans.map(|plan| simulate(plan, &mut Unscripted, false));
+    assert!(stories.filter(|story| story.marks.contains_key(&Mark::TileSavedInPieces)).count() >= 6);
+}
+
 /// A call's messages have no room even packed, so it is run again for them. Half of the tiles move at every chance.
 #[test]
 fn calls_that_send_in_several_runs_keep_the_promises_through_faults_and_moves() {

@@ -304,7 +304,10 @@ fn a_coordinator_that_has_heard_no_machine_starts_nothing_beside_an_urgent_run()
 fn the_runs_that_a_review_looks_at_do_not_grow_with_the_queue() {
     let looks = |each: u64| {
         let mut rig = Rig::new(4, &vec![TOWN; 2 * each as usize]);
-        (0..each).for_each(|run| rig.ask(run, Settings { priority: Priority::Low, ..Settings::default() }));
+        for run in 0..2 * each {
+            let priority = if run < each { Priority::Low } else { Priority::Normal };
+            rig.ask(run, Settings { priority, ..Settings::default() });
+        }
         let looks = std::cell::Cell::new(0);
         let look = || looks.replace(looks.get() + 1) == u32::MAX;
         rig.queue.find_ends(&rig.record, |_| look());

@@ -7,7 +7,7 @@ use super::replay::{Rehearsal, encode_script};
 use super::sums::{Sums, signed};
 use super::{Scratch, Tile};
 use crate::Clock;
-use crate::codec::{Garbled, Reader, Writer};
+use crate::codec::{Garbled, Outlet, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
 use crate::history::{Effort, History, LateWork};
 use crate::lps::Snapshot;
@@ -31,13 +31,23 @@ impl<M: Model> Tile<M> {
     }
 
     /// Adds all but the tile's rows to a cut, as it was before the late work, and runs on undisturbed.
-    pub fn cut(&mut self, late: &LateWork<M>, spec: &ModelSpec, writer: &mut Writer, cut: &mut Cut) {
+    pub fn cut(
+        &mut self,
+        late: &LateWork<M>,
+        spec: &ModelSpec,
+        writer: &mut Writer,
+        cut: &mut Cut,
+        clock: &mut dyn Clock,
+    ) {
         let Past { lps, events, sums } = self.look_back(late);
-        encode_core(self.id, &sums, lps, &events, writer);
+        let (id, room) = (self.id, clock.room_for_a_tile());
+        let take = &mut |bytes| clock.take_tile_end(id, bytes);
+        let mut outlet = Outlet::new(room, take);
+        encode_core(id, &sums, lps, &events, writer, &mut outlet);
         writer.value(&SAVED);
         self.hand_over(late.time, sums, &events, spec, cut);
         drop(events);
-        cut.tiles.push((self.id, writer.finish()));
+        cut.tiles.push((id, outlet.finish(writer)));
     }
 
     /// Adds the sums to a cut. They and the pending events are as of its time.
@@ -94,7 +104,7 @@ impl<M: Model> Tile<M> {
         (0..spec.tables.len()).map(of_table).collect()
     }
 
-    fn look_back(&self, late: &LateWork<M>) -> Past<'_, M> {
+    fn look_back<'a>(&'a self, late: &'a LateWork<M>) -> Past<'a, M> {
         let (time, mut events) = (late.time, Vec::with_capacity(self.pending.count()));
         for list in self.pending.lists().chain([&self.orphans[..]]) {
             list.split(|event| event.sent >= time).for_each(|early| events.extend(early.iter().copied()));
@@ -135,7 +145,14 @@ impl<M: Model> Tile<M> {
         self.meter.committed_events += committed;
         self.meter.committed_ns += (committed as f32 * ns_per_event) as u64;
 
-        encode_core(self.id, &self.sums, self.lps.snapshot(), &[], writer);
+        encode_core(
+            self.id,
+            &self.sums,
+            self.lps.snapshot(),
+            &[],
+            writer,
+            &mut Outlet::new(usize::MAX, &mut drop),
+        );
         // Compression goes by words, so the tag is made a whole one.
         writer.value(&[LIVE, 0, 0, 0]);
         writer.value(&effort);
@@ -228,9 +245,13 @@ fn encode_core<M: Model>(
     lps: Snapshot<M>,
     events: &[Envelope<M::Event>],
     writer: &mut Writer,
+    outlet: &mut Outlet,
 ) {
     writer.value(&id);
     writer.value(&sums.written(events));
-    lps.encode(writer);
-    writer.list(events);
+    lps.encode(writer, outlet);
+    writer.count(events.len());
+    // One more byte, for the tag that follows.
+    writer.reserve(size_of_val(events).min(outlet.room) + 1);
+    outlet.slice(events, writer, |_, _| {});
 }
