@@ -107,6 +107,14 @@ fn a_large_tile_moves_in_small_frames() {
     }
 }
 
+/// A known issue: a tile is held about three times while it is packed, and while it is unpacked.
+#[test]
+#[should_panic(expected = "peak_bytes")]
+fn a_tile_of_half_the_budget_should_move_within_it() {
+    let model = Heavy { more_cells: BUDGET as usize / 2 / 8, ..tokens(2, 30 * DELAY) };
+    keeps_to_its_budget(Trial { steps: [DELAY / 4; 2], departure: Some(4), ..trial(model, &[8, 8]) });
+}
+
 #[test]
 fn a_crowded_tile_is_run_and_saved_without_many_copies() {
     keeps_to_its_budget(trial(Heavy { tokens_each: 140_000, rows: 1, ..tokens(1, 2 * DELAY) }, &[8]));
