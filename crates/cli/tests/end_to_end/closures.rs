@@ -15,7 +15,7 @@ fn drivers_learn_to_go_round_an_incident_whose_queue_blocks_the_way_round() {
         let rig = fork(main_m, 1500);
         rig.import("");
         let study = rig.assign(&incident("links=['main']", from, "08:00", capacity), "study");
-        println!("GAP {} {}", study["gap"], study["ending"]);
+        assert!(study["gap"].as_f64() < Some(0.015), "{main_m} {from}: {}", study["gap"]);
         let all_go_round = 1500.0 * f64::from(main_m + 4200) / 60_000.0;
         assert!(
             study["settled"] == true && hours(&study) < 1.1 * all_go_round,
@@ -341,7 +341,7 @@ fn a_study_within_two_seconds_of_a_tie_gives_a_range_and_no_figure() {
 fn nobody_is_caught_on_a_link_that_shuts_while_its_queue_stands() {
     let rig = fork_with(&["gate,2,7,77,1800", "neck,7,3,80,500", "round,2,3,2000,1800"], [1200, 0]);
     let study = rig.assign(&incident("links=['gate']", "07:18", "07:33", 0.0), "study");
-    println!("GAP {} {}", study["gap"], study["ending"]);
+    assert!(study["gap"].as_f64() < Some(0.015), "{}", study["gap"]);
     assert!(
         study["settled"] == true && hours(&study) < 1.01 * 1200.0 * 5000.0 / 60_000.0,
         "{}",
