@@ -242,8 +242,9 @@ fn a_recomputation_that_stops_just_before_its_last_loading_is_resumed() {
     let (digest, obstacle) =
         (rig.json("study/study.json")["digest"].clone(), rig.path("study/final/run.json"));
     std::fs::rename(&obstacle, rig.path("run.json")).unwrap();
-    rig.write("study/final/run.json", "not yet");
-    rig.start("resume study --recompute").exits_with(2).says("run.json");
+    rig.ok("run phold.toml --sequential --out another");
+    std::fs::copy(rig.path("another/run.json"), &obstacle).unwrap();
+    rig.start("resume study --recompute").exits_with(2).says("final");
     assert_eq!(rig.status("study")["state"], "finished");
     std::fs::rename(rig.path("run.json"), obstacle).unwrap();
 
@@ -281,7 +282,7 @@ fn a_study_that_ended_by_other_rules_is_resumed_to_the_same_end() {
         if out == "in-its-last-loading" {
             assert_eq!(chain["runs"].as_array_mut().unwrap().pop().unwrap()["name"], "final");
         }
-        rig.write(&record, &chain.to_string());
+        rig.edit(&record, |it| *it = chain);
         rig.ok(&format!("resume {out} --no-report"));
         assert_eq!(digest(&rig, out), before["digest"], "{out}");
         let steps = |study: &Value| {

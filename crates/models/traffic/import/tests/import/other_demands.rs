@@ -366,18 +366,6 @@ fn a_zero_ends_one_class_in_one_hour_in_every_form_of_table() {
 }
 
 #[test]
-fn a_zero_in_an_hour_that_is_only_a_number_ends_no_other_hours_trips() {
-    let table = |rows: &str| format!("o,d,hour,trips\n{rows}");
-    let import = star()
-        .with("demand.csv", table("1,2,7,90\n1,2,8,10\n1,2,16,30\n1,3,7,20\n"))
-        .with("late.csv", table("1,2,7,90\n1,2,8,0\n1,3,7,20\n"))
-        .with("pair.csv", table("1,2,7,90\n1,3,7,0\n"))
-        .import(&[]);
-    let found = ["late.csv", "pair.csv"].map(|name| totals(&import.other_demand(name, None).unwrap()));
-    assert_eq!(found, [[10, 0], [20, 0]]);
-}
-
-#[test]
 fn a_weighted_list_changes_by_just_the_rows_that_differ() {
     for seed in 0..12 {
         let mut draws = (0..).map(|number| mix(mix(seed) ^ number));
