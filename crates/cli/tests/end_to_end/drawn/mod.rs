@@ -7,6 +7,7 @@ mod bans;
 mod borrowing;
 mod clones;
 mod days;
+mod edits;
 mod news;
 mod regions;
 mod samples;

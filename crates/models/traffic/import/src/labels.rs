@@ -8,6 +8,7 @@ use tidewarp_traffic::Network;
 
 use crate::compiled::{Compiled, LinkRecord};
 use crate::demand::Leg;
+use crate::formats::osm::shares_when_giving_way;
 use crate::network::{Imported, file_error, open};
 use crate::provenance::Provenance;
 use crate::roads::Point;
@@ -111,6 +112,14 @@ impl Labels {
     /// What kind of road the files called each link, by its number. There are none if they named no kinds.
     pub fn facility_types(&self) -> Result<Vec<String>, &'static str> {
         self.file.facility_types()
+    }
+
+    /// By link, the share of its capacity at a signal that it has without one. `None` unless the network is a map's, since
+    /// other files state capacities that do not hang on signals.
+    pub fn shares_when_giving_way(&self) -> Option<Vec<f64>> {
+        let types = self.facility_types().ok().filter(|types| types.len() == self.links.len())?;
+        let links = self.links.iter().zip(&types).zip(0..);
+        shares_when_giving_way(links.map(|((label, kind), link)| (&*label.id, &**kind, self.file.link(link))))
     }
 
     /// A link as it was imported.

@@ -5,7 +5,7 @@ mod gmns;
 mod input;
 mod matsim;
 pub mod modes;
-mod osm;
+pub mod osm;
 pub mod table;
 mod tntp;
 mod unused;

@@ -5,7 +5,8 @@ use tidewarp_assign::AddedNode;
 use tidewarp_traffic::{Link, MAX_DEGREE, RoadClass};
 
 use super::editor::Editor;
-use super::figures::{CAPACITIES, free_flow_ms, length, speed};
+use super::figures::{CAPACITIES, free_flow_ms, length, speed, whole_ms};
+use super::splits::{Piece, Split};
 use crate::guessed_units::{OF_CAPACITIES, OF_SPEEDS};
 
 const LANE_CAPACITY: f64 = 1800.0;
@@ -74,8 +75,8 @@ pub fn link(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
     let (stated, length_m) =
         length(table)?.ok_or_else(|| missing("length_m, length_km, length_ft or length_mi"))?;
     let (_, speed_kph) = speed(table)?.ok_or_else(|| missing("speed_kph or speed_mph"))?;
-    let lanes = table.get("lanes").or(1).number(0.5..=100.0)?;
-    let headway_ms = editor.headway_ms(table.get("capacity").or(lanes * LANE_CAPACITY).number(CAPACITIES)?);
+    let number = |key, range| table.get(key).optional().map(|setting| setting.number(range)).transpose();
+    let (lanes, capacity) = (number("lanes", 0.5..=100.0)?, number("capacity", CAPACITIES)?);
     editor.guessed.allow(table, &[OF_SPEEDS, OF_CAPACITIES].concat())?;
     if let Some(doubt) = doubt_about_length(editor, [from, to], length_m).filter(|_| !editor.trusts_lengths) {
         return Err(stated.error(format!(
@@ -84,7 +85,9 @@ pub fn link(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
         )));
     }
     let directions = if table.get("two_way").or(false).flag()? { 2 } else { 1 };
-    for [from, to] in [[from, to], [to, from]].into_iter().take(directions) {
+    let each = [[from, to], [to, from]].into_iter().take(directions);
+    let parts = each.flat_map(|ends| parts(editor, (&id, ends), lanes, capacity).into_iter().map(move |it| (ends, it)));
+    for ([from, to], Part { lanes, headway_ms, of }) in Vec::from_iter(parts) {
         let after = |number: &dyn Fn(&Link) -> Option<u32>| {
             editor.links.iter().filter_map(number).max().map_or(0, |last| last + 1)
         };
@@ -112,8 +115,33 @@ pub fn link(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
         let change = editor.change(&link);
         (change.added_as, change.new_ends) = (Some(id.clone()), new_ends);
         editor.links.push(link);
+        editor.pieces.extend(of.map(|of| (link.id, Piece { of, states_capacity: capacity.is_some() })));
     }
     Ok(())
+}
+
+/// An added link's general lanes, or its reserved ones.
+struct Part {
+    lanes: f64,
+    headway_ms: u32,
+    /// The same lanes of the road that it is a piece of.
+    of: Option<Link>,
+}
+
+/// A piece of a road is like that road, but for what its table states.
+fn parts(editor: &Editor, (id, ends): (&str, [LpId; 2]), lanes: Option<f64>, capacity: Option<f64>) -> Vec<Part> {
+    let Some(Split { parts, .. }) = editor.splits.iter().find(|split| split.has(id, ends)) else {
+        let lanes = lanes.unwrap_or(1.0);
+        return vec![Part { lanes, headway_ms: editor.headway_ms(capacity.unwrap_or(lanes * LANE_CAPACITY)), of: None }];
+    };
+    let lanes_of = |road: &Link| lanes.map_or(road.lanes.into(), |lanes| editor.part_of_lanes(lanes, road, parts));
+    let flow = |road: &Link| lanes_of(road) / f64::from(road.lanes) / f64::from(road.headway_ms);
+    let whole: f64 = parts.iter().map(flow).sum();
+    let part = |road: &Link| {
+        let stated = capacity.map(|capacity| editor.headway_ms(capacity * flow(road) / whole));
+        Part { lanes: lanes_of(road), headway_ms: stated.unwrap_or(whole_ms(1.0 / flow(road))), of: Some(*road) }
+    };
+    parts.iter().map(part).collect()
 }
 
 /// The map's scale is taken from the network's own links, since its coordinates may be in any unit or none.

@@ -1,7 +1,7 @@
 //! A network while a project is applied to it, and the reading of the names in a project.
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use tidewarp::{LpId, ScenarioError, Setting};
 use tidewarp_assign::{AddedNode, Changes, LinkChange};
@@ -12,6 +12,7 @@ use tidewarp_traffic::rules::{Classes, Movement, Rulebook, Rules, SignalPlan};
 
 use super::corridor::links_along;
 use super::figures::{HOUR_MS, one_of, whole_ms};
+use super::splits::{Piece, Split};
 use crate::guessed_units::GuessedUnits;
 
 pub struct Editor<'a> {
@@ -26,6 +27,11 @@ pub struct Editor<'a> {
     names: OnceCell<LinkNames>,
     pub added_nodes: Vec<AddedNode>,
     pub changes: Changes,
+    /// The roads that it splits, until their pieces have been added; and then those, by their numbers.
+    pub splits: Vec<Split>,
+    pub pieces: BTreeMap<u32, Piece>,
+    /// The rules once any pieces had been given their roads'.
+    pub before: Option<Rules>,
     /// What the reading of its tables leaves open.
     pub doubts: RefCell<Vec<String>>,
     /// All the network's, and the links whose own may have been changed.
@@ -67,6 +73,9 @@ impl<'a> Editor<'a> {
             names: OnceCell::new(),
             added_nodes,
             changes,
+            splits: Vec::new(),
+            pieces: BTreeMap::new(),
+            before: None,
             doubts: RefCell::default(),
             rules,
             ruled,
@@ -91,6 +100,29 @@ impl<'a> Editor<'a> {
         self.change(link);
         self.ruled.insert(link.id);
         &mut self.rules
+    }
+
+    /// Each counts as a change of the link that it belongs to.
+    pub fn add_rules(&mut self, rules: Rules) {
+        for link in BTreeSet::from_iter(rules.clone().links_mut().map(|link| *link)) {
+            if rules.of_link(link) != Rules::default() {
+                self.rules_of(&self.link(link));
+            }
+        }
+        self.rules.extend(rules);
+    }
+
+    /// Before any table that is about rules.
+    pub fn first_rules(&self) -> &Rules {
+        self.before.as_ref().unwrap_or(&self.roads.rules)
+    }
+
+    pub fn link(&self, id: u32) -> Link {
+        *self.links.iter().find(|link| link.id == id).expect("rules name only the network's links")
+    }
+
+    pub fn exits(&self, node: LpId) -> Vec<Link> {
+        self.links.iter().copied().filter(|link| link.from == node).collect()
     }
 
     /// As the project has left them so far.

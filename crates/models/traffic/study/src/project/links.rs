@@ -41,7 +41,7 @@ fn reopen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
 pub fn widen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
     let links = editor.links_of(table)?;
     let general = links.iter().copied().filter(|link| !editor.comes_with_its_road(link, &links)).collect();
-    edit_links(editor, table, general, |_, link| {
+    edit_links(editor, (table, hours(table)?), general, |_, link| {
         let lanes = f64::from(link.lanes) + table.get("lanes").or(1).number(-100.0..=100.0)?;
         if lanes > 0.0 {
             set_lanes(link, lanes);
@@ -76,7 +76,7 @@ pub fn change(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError>
             ease_narrows(editor, link, hours(table)?, lanes, capacity);
         }
     }
-    edit_links(editor, table, links, |editor, link| {
+    edit_links(editor, (table, hours(table)?), links, |editor, link| {
         lanes.into_iter().for_each(|lanes| set_lanes(link, lanes));
         if let Some(capacity) = number("capacity", CAPACITIES)? {
             editor.guessed.allow(&table.get("capacity"), OF_CAPACITIES)?;
@@ -140,15 +140,14 @@ fn spells(editor: &mut Editor, link: &Link, hours: Hours) -> Vec<(Hours, LinkCha
     all.filter(|(spell, _)| spell.from < spell.to).collect()
 }
 
-/// Makes an edit to each of a table's links, as the link is at each moment of the table's hours. Closures stay.
+/// Makes an edit to each of a table's links, as the link is at each moment of these hours. Closures stay.
 /// A link is closed for a part of those hours in which it is left no lane.
-fn edit_links(
+pub fn edit_links(
     editor: &mut Editor,
-    table: &Setting,
+    (table, hours): (&Setting, Hours),
     links: Vec<Link>,
     edit: impl Fn(&Editor, &mut LinkChange) -> Result<(), ScenarioError>,
 ) -> Result<(), ScenarioError> {
-    let hours = hours(table)?;
     for link in links {
         let (mut spells, mut usual) = (spells(editor, &link, hours), editor.change(&link).clone());
         let lanes_before = usual.lanes;

@@ -8,7 +8,9 @@ mod figures;
 mod links;
 mod opened_turns;
 mod rules;
+mod signal_flows;
 mod signals;
+mod splits;
 mod toll_roads;
 
 use std::path::{Path, PathBuf};
@@ -102,7 +104,7 @@ impl Project {
                 if let Some(key) = ["ends", "one_way"].into_iter().find(|key| has(key) && !has("street")) {
                     strays.push(table.get(key).error("expected a `street` beside it"));
                 }
-                edits.push((edit, table));
+                edits.push((kind, edit, table));
             }
         }
         for signal in root.get("signal").list()? {
@@ -122,7 +124,18 @@ impl Project {
         }
         let roads = roads_of(scenario)?;
         let mut editor = Editor::new(&roads, guessed, trusts_lengths, factors);
-        edits.iter().try_for_each(|(edit, table)| edit(&mut editor, table))?;
+        for (kind, ..) in TABLES {
+            let mut own = edits.iter().filter(|it| it.0 == kind);
+            own.try_for_each(|(_, edit, table)| edit(&mut editor, table))?;
+            match kind {
+                "node" => splits::find(&mut editor, &root)?,
+                "add" => {
+                    splits::hand_on(&mut editor, &scenario.root()?.get("incident").list()?)?;
+                    signal_flows::follow(&mut editor, &root)?;
+                }
+                _ => {}
+            }
+        }
         additions::refuse_lone_nodes(&editor, &root.get("node").list()?)?;
         opened_turns::light(&mut editor).map_err(|problem| root.error(problem))?;
         toll_roads::charge_after_repriced(&mut editor);
@@ -137,7 +150,7 @@ impl Project {
             .collect();
         let changes = editor.finish();
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
-        let ends = edits.iter().filter_map(|(_, table)| figures::hours(table).ok()).map(|hours| hours.to);
+        let ends = edits.iter().filter_map(|(.., table)| figures::hours(table).ok()).map(|hours| hours.to);
         Ok(Self {
             last_hour: ends.filter(|&to| to < u32::MAX).max().unwrap_or(0).into(),
             name,

@@ -10,15 +10,15 @@ use super::editor::Editor;
 
 /// Gives them the greens of their approach's main lane group.
 pub fn light(editor: &mut Editor) -> Result<(), String> {
-    let [before, after] = [&editor.roads.rules, editor.rules()].map(|rules| Rulebook::new(rules.clone()));
-    let added = editor.changes.iter().filter(|(_, change)| change.added_as.is_some());
+    let [before, after] = [editor.first_rules(), editor.rules()].map(|rules| Rulebook::new(rules.clone()));
+    let added = editor.changes.iter().filter(|(id, it)| it.added_as.is_some() && !editor.pieces.contains_key(id));
     let added = BTreeSet::from_iter(added.map(|(&id, _)| id));
     for node in BTreeSet::from_iter(editor.changes.values().flat_map(|change| [change.from, change.to])) {
         let approaches = Vec::from_iter(editor.links.iter().copied().filter(|link| link.to == node));
         if !approaches.iter().any(|link| after.has_plan(link.id)) {
             continue;
         }
-        let exits = Vec::from_iter(editor.links.iter().copied().filter(|link| link.from == node));
+        let exits = editor.exits(node);
         let is_here = |movement: &Movement| approaches.iter().any(|link| link.id == movement.links[0]);
         let plans = after.rules().signal_plans.iter().enumerate();
         for (number, plan) in plans.filter(|(_, plan)| plan.movements.iter().any(is_here)) {

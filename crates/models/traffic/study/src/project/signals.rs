@@ -120,7 +120,7 @@ fn needs_light(editor: &mut Editor, approach: &Link, exit: &Link) -> bool {
         && bans.fold(rules.classes_where(|_| true), |left, ban| left.without(ban.classes)) != Classes::NONE
 }
 
-fn as_plan(Signal { cycle_s, offset_s, green_s }: Signal, approach: &Link, exits: &[Link]) -> SignalPlan {
+pub fn as_plan(Signal { cycle_s, offset_s, green_s }: Signal, approach: &Link, exits: &[Link]) -> SignalPlan {
     let [cycle_ms, offset_ms, length_ms] =
         [cycle_s, offset_s, green_s].map(|seconds| 1000 * u32::from(seconds));
     let greens = vec![Green { start_ms: 0, length_ms }];

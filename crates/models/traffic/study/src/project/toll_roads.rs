@@ -75,7 +75,7 @@ pub fn charge_after_repriced(editor: &mut Editor) {
     let turns = editor.rules().tolls.iter().flat_map(|toll| &toll.paid_turns);
     let turns = BTreeSet::from_iter(turns.copied().filter(|[from, _]| editor.changes.contains_key(from)));
     for turn @ [from, to] in turns {
-        let (before, after) = (own(&editor.roads.rules, from), own(editor.rules(), from));
+        let (before, after) = (own(editor.first_rules(), from), own(editor.rules(), from));
         let Some(&link) =
             editor.links.iter().find(|link| link.id == to && !before.is_empty() && before != after)
         else {

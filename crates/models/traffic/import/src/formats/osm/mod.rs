@@ -23,6 +23,7 @@ use crate::options::{Day, Options};
 use crate::problem::{Place, Result};
 use crate::roads::{Roads, standard_crs};
 use extract::Extract;
+pub use streets::shares_when_giving_way;
 use tags::Drivers;
 
 pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<Demand> {

@@ -30,6 +30,10 @@ const CLASSES: [(&str, f64, f64, f64); 14] = [
     ("living_street", 15.0, 1.0, 400.0),
 ];
 
+pub fn lane_capacity_of(highway: &str) -> Option<f64> {
+    CLASSES.iter().find(|(class, ..)| *class == highway).map(|&(.., lane_capacity)| lane_capacity)
+}
+
 /// Who drives, and when.
 #[derive(Clone, Copy)]
 pub struct Drivers<'a> {
