@@ -37,11 +37,11 @@ links = [f"{one}-{other},{one},{other},false,{miles[one - 1, other - 1]},25,900,
 (work / "files/link.csv").write_text("link_id,from_node_id,to_node_id,directed,length,free_speed,capacity,lanes\n" + "".join(links))
 (work / "periods.csv").write_text("period,from,to\n" + "".join(f"{name},{a:02}:00,{b % 24:02}:00\n" for name, (a, b) in PERIODS.items()))
 
-units = ["--length-unit", "miles", "--speed-unit", "mph", "--depart-unit", "hours", "--occupancies", "SHARED3=3.33"]
+units = ["--length-unit", "miles", "--speed-unit", "mph", "--depart-unit", "hours"]
 tidewarp("import", "gmns", work / "files", "--demand", output / "final_trips.csv", *units, "--out", work / "roads")
 tidewarp("assign", work / "roads/scenario.toml", "--skim-minutes", 0, "--sequential", "--out", work / "study")
-classes = "SOV=drivealonefree,HOV2=shared2free,HOV3=shared3free"
-asked = ["--periods", work / "periods.csv", "--classes", classes, "--toll-name", "BTOLL", "--trips", work / "roads"]
+classes = "SOV=drivealone,HOV2=shared2,HOV3=shared3"
+asked = ["--periods", work / "periods.csv", "--classes", classes, "--trips", work / "roads"]
 tidewarp("feedback", work / "study", *asked, "--out", work / "back")
 
 listed = pd.read_csv(work / "roads/listed_trips.csv").dropna(subset="class")

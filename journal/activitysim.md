@@ -32,4 +32,17 @@ The made-up roads gave a mean of 2.7 minutes and 1.14 miles, and 0.45 and 0.19 w
 
 **The wrong guess** was that of two files under `taz_skims` the later wins, as its source seems to say. It read them in the other order, and ran on its old skims with only a warning. The guide says to keep the names apart.
 
-Its examples with half-hour periods were read only for their layout and their settings. Micro-zones are not looked up in `final_land_use.csv`, whose `TAZ` may have been renumbered.
+Its examples with half-hour periods were at first read only for their layout and their settings, and eleven bugs came of that. Their zones, parking, occupancies and modes now follow `trip_matrices.py` and the examples' settings, at ff28f8fc3.
+
+## Which tolls a free mode avoids
+
+ActivitySim's free modes avoid value tolls and pay bridge tolls, and a network has one kind of toll. Only the last of these was built.
+
+| option | finding |
+|---|---|
+| Close every tolled link to them | In the region of its own example, most drivers would go round the bay |
+| Close those that have a short way round | A gantry in the middle of a motorway has no way round from its own ends, so this needs all the trips routed twice, and is still a guess |
+| Give them a tiny value of time | Their hours would be worth nothing in a comparison, and the bay would still be driven round |
+| **Refuse, until an option or the links say** | Chosen. A list with no paying mode at all is taken to have only bridge tolls |
+
+The skims need not know which link has which toll. A paying mode's value toll is what it pays beyond its free twin, so the two parts add up, and the model gives both the same weight.

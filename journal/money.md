@@ -12,7 +12,7 @@ The value has two uses, and they now have separate rules.
   `--vot` was added, since a gravity model or a lone table had no place to state one.
 
 Tolls whose currency no file names keep the guess. Refusing them would have refused Chicago Regional, and every GMNS network with a plain `toll` column.
-So an unlabelled toll in yen is still weighed at 20, under a warning that names the currencies. A table of values by currency was rejected: it would be one more number that nobody gave.
+An unlabelled toll in yen was at first weighed at 20 too, and is [now refused by its size](bugs/toll-in-an-unnamed-currency-is-weighed-as-dollars.md). A table of values by currency was rejected: it would be one more number that nobody gave.
 
 ## No ratio
 

@@ -23,7 +23,8 @@ None but the chosen ones was built.
 | | Ask for 15% | It is no published standard, and would bear the name of one |
 | | **Leave the hourly criteria blank** | Chosen. The sums and R², whose standards are daily, still judge it |
 
-## What stays by rows
+## What a calibration fits
 
-The calibration's solver still fits each row. Short periods tell it when trips leave, and a detector that was dead on one day of five loses its say, where it would spoil a mean.
-So more days give a road more weight there, and the adjusted demand can differ with the shape of the file. The fit that is reported of any one demand does not.
+The solver at first fitted each row, since a detector that was dead on one day of five then loses its say, where it would spoil a mean. But more days [gave a road more weight](bugs/calibration-weighs-a-road-by-its-days.md).
+Dividing the weights by the days was rejected, since the solver would still learn its doubts from rows that are not independent. It now fits a mean that leaves out odd days.
+Short periods are still fitted singly, since they tell when trips leave.

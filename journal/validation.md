@@ -28,7 +28,7 @@ A delayed journey takes a quarter longer than on empty roads, or more.
 The bias over an hour goes with shorter periods. So it is likely to be one of weighting: a survey's runs are spread evenly over the period, while more vehicles enter when the queue is long.
 
 Lima, Ohio, has signal plans, and there the mean over a link's turns shows. For 15 links and an hour the median error was 1.4%, and the 95th percentile 10.8%. For 8 links and half an hour they were 1.0% and 14.2%,
-and the 135 delayed journeys among those had a bias of -3.9% and a 95th percentile of 19.4%. A table of times by turn would mend that, and has not been built.
+and the 135 delayed journeys among those had a bias of -3.9% and a 95th percentile of 19.4%. A journey [now takes the waits of its own lane group](bugs/journey-waits-as-long-as-its-links-mean-turn.md), and Lima has not been measured again.
 
 ## Counts at other hours
 

@@ -69,6 +69,11 @@ def value_run(terms, record, seeds, year):
     def value(name, column):
         return in_year(year, {when: row[column] for when, row in terms["values"][name].items()})
 
+    def price(name):
+        own_rate = terms["carbon_discount_rate"] if name == "co2" else None
+        later = 1 if own_rate is None else (1 + own_rate) ** (terms["price_year"] - year) / discount(terms, year)
+        return in_year(year, terms["prices"][name]) * later
+
     hours, classes = record["vehicle_hours_saved"], record.get("appraisal", {}).get("classes")
     base = {it["name"]: it["base"]["vehicle_hours"] for it in classes} if classes else {"car": 1.0}
     saved = {it["name"]: base[it["name"]] - it["project"]["vehicle_hours"] for it in classes or []}
@@ -78,7 +83,7 @@ def value_run(terms, record, seeds, year):
         [
             sum(value(name, 2) * it for name, it in miles.items()),
             crashes,
-            sum(in_year(year, terms["prices"][name]) * it for name, it in tonnes.items()),
+            sum(price(name) * it for name, it in tonnes.items()),
         ]
         for miles, crashes, tonnes in seeds
     ])
@@ -134,6 +139,8 @@ def appraise(terms, project):
     benefits, cost = sum(pv[item] for item in BENEFITS), pv["capital"] + pv["upkeep"]
     if terms["rules"] == "usdot":
         top, bottom = benefits - pv["upkeep"], pv["capital"]
+    elif terms["toll_collector"] == "private":
+        top, bottom = benefits, cost
     else:
         top, bottom = benefits - pv["revenue"], cost - pv["revenue"]
     ratios = {"bcr": top, "bcr_low": top - pv["below"], "bcr_high": top + pv["above"]}

@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import math
 import random
 import re
 import shutil
@@ -79,6 +80,11 @@ def draw_terms(draw, region):
             )
             for year in when[: draw.randint(1, 4)]
         ]
+        # Capital of any size may follow from three years before the end of a life that began at the opening.
+        if lives := [life for year, _, _, life in rows if life and year <= opening]:
+            year = opening + max(2, math.ceil(min(lives)) - draw.randint(0, 3))
+            renewal = (year, draw.randint(1, 999) * 10**5, None, draw.choice([None, draw.randint(5, 90)]))
+            rows += [renewal] if year < opening + years else []
         # A 0 that ends the maintenance needs a row of its own, after the opening.
         ends = [(year, 0, 0, None) for year, _, upkeep, _ in rows if upkeep == 0 and year > opening]
         return [(year, capital, upkeep or None, life) for year, capital, upkeep, life in rows] + ends
@@ -96,6 +102,8 @@ def draw_terms(draw, region):
         "opening_year": opening,
         "years": years,
         "rules": draw.choice(["usdot", "tag"]),
+        "toll_collector": draw.choice(["public", "private"]),
+        "carbon_discount_rate": draw.choice([None, 0.02]),
         "discount_rate": draw.randint(0, 100) / 1000,
         "later_rates": {opening + draw.randint(-3, 40): draw.randint(0, 50) / 1000 for _ in range(draw.randint(0, 2))},
         "runs": [(region / name, *slot) for slot in slots for name in draw.choice(folders[slot[1]])],
@@ -120,8 +128,8 @@ def draw_terms(draw, region):
 
 def write_terms(terms, in_km):
     unit, size = ("km", 1000 / appraisal_oracle.MILE_M) if in_km else ("mile", 1)
-    keys = ["price_year", "opening_year", "years", "rules", "discount_rate"]
-    lines = ["currency = 'USD'", *(f"{key} = {terms[key]!r}" for key in keys)]
+    keys = ["price_year", "opening_year", "years", "rules", "toll_collector", "discount_rate", "carbon_discount_rate"]
+    lines = ["currency = 'USD'", *(f"{key} = {terms[key]!r}" for key in keys if terms[key] is not None)]
     prices = {f"price_per_tonne.{name}": by_year for name, by_year in terms["prices"].items()}
     for heading, by_year in {"later_discount_rates": terms["later_rates"], **prices}.items():
         lines += [f"[{heading}]", *(f"{year} = {figure}" for year, figure in by_year.items())]

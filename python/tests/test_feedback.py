@@ -1,6 +1,7 @@
 """ActivitySim's tables in, and skims and trips out, against calculations that share nothing with the program."""
 
 import random
+import re
 from pathlib import Path
 
 import numpy as np
@@ -119,7 +120,7 @@ def test_skims_are_means_over_a_periods_departures():
     along = np.array(list(MILES.values()))
     miles = abs(along[:, None] - along) + np.diag([1, 0.5, 0.5, 2])
     with openmatrix.open_file(str(back.skims)) as skims:
-        names = {f"{name}_{what}__{period}" for name in ["SOV", "HOV2"] for what in ["TIME", "DIST", "BTOLL"] for period in ["AM", "MD", "EV"]}
+        names = {f"{name}_{what}__{period}" for name in ["SOV", "HOV2"] for what in ["TIME", "DIST", "BTOLL"] for period in ["AM", "EV"]}
         assert set(skims.list_matrices()) == names == set(back.summary["matrices"])
         assert list(skims.map_entries("zone")) == ZONES
         assert skims["SOV_DIST__AM"][:] == pytest.approx(miles, abs=0.01)
@@ -172,3 +173,45 @@ def test_mistakes_are_named_and_nothing_is_written():
         with pytest.raises(tidewarp.BadInput, match=message):
             tidewarp.feedback(study, out="back", **options)
         assert not Path("back").exists()
+
+
+def test_the_guides_commands_bring_each_kind_of_toll_to_the_models_own_skims():
+    """Everyone pays 2 at the bridge from 10 to 2. From there to 1, only those who chose to pay take the toll road, for 1 more."""
+    Path("network").mkdir()
+    Path("data").mkdir()
+    Path("network/config.csv").write_text("long_length,speed,currency\nmile,mph,USD\n")
+    Path("network/node.csv").write_text("node_id,zone_id\n101,1\n110,10\n102,2\n")
+    links = "bridge,110,102,false,1,30,2,\npike,102,101,true,2,60,1,drivealonepay\nold,102,101,false,6,30,0,\n"
+    Path("network/link.csv").write_text("link_id,from_node_id,to_node_id,directed,length,free_speed,toll,allowed_uses\n" + links)
+    modes = ["DRIVEALONEFREE", "DRIVEALONEPAY", "SHARED2FREE", "SHARED3FREE"] * 10
+    rows = "".join(f"{at},{at},10,1,9,{mode}\n" for at, mode in enumerate(modes))
+    Path("network/final_trips.csv").write_text("trip_id,tour_id,origin,destination,depart,trip_mode\n" + rows)
+    Path("periods.csv").write_text("period,from,to\nAM,06:00,10:00\nPM,15:00,19:00\n")
+    roads = tidewarp.import_network("gmns", "network", out="roads", demand="final_trips.csv", depart_periods="03:00-03:30", centroids="none")
+    study = tidewarp.assign(roads, out="study", sequential=True, skim_minutes=0)
+    back = tidewarp.feedback(study, out="back", periods="periods.csv", classes={"SOV": "drivealone", "HOV2": "shared2"}, trips=roads)
+    assert back.trips().toll[:2].tolist() == pytest.approx([200, 300], abs=0.01)
+
+    expected = {"SOV_TIME": 14, "SOV_BTOLL": 200, "SOVTOLL_TIME": 4, "SOVTOLL_BTOLL": 200, "SOVTOLL_VTOLL": 100, "HOV2TOLL_VTOLL": 100}
+    with openmatrix.open_file("data/skims.omx", "w") as own:
+        for name in [f"{name}__{period}" for name in expected for period in ["AM", "PM"]]:
+            own[name] = np.full((3, 3), -1.0)
+    guide = (Path(__file__).parents[2] / "docs/guide/activitysim.md").read_text()
+    exec(re.search(r"```python\n(import numpy.*?)```", guide, re.DOTALL)[1], {})  # noqa: S102
+    with openmatrix.open_file("data/skims.omx") as own:
+        assert {name: own[f"{name}__AM"][2, 0] for name in expected} == pytest.approx(expected, abs=0.05)
+        assert all((own[f"{name}__PM"][:] == -1).all() for name in expected)
+    Path("night.csv").write_text("period,from,to\nEV,19:00,03:00\n")
+    with pytest.raises(tidewarp.BadInput, match="none of the study's trips leave in EV"):
+        tidewarp.feedback(study, out="night", periods="night.csv")
+
+
+def test_an_unfinished_trip_has_paid_only_the_tolls_behind_it():
+    write_road()
+    rows = "".join(f"{number},11,14,7,DRIVEALONE\n" for number in range(120))
+    Path("files/demand.csv").write_text("trip_id,origin,destination,depart,trip_mode\n" + rows)
+    roads = tidewarp.import_network("gmns", "files", out="roads", vot=20)
+    study = tidewarp.assign(roads, out="study", sequential=True, skim_minutes=0, set={"end": "08:00"})
+    results = tidewarp.feedback(study, out="back", trips=roads).trips()
+    assert set(results.distance[results.source == "unfinished"].round()) == {0, 2, 3}
+    assert results.toll.tolist() == pytest.approx((150 * (results.distance > 2.5)).tolist(), abs=0.01)

@@ -107,6 +107,7 @@ class ImportOptions(TypedDict, total=False):
     depart_unit: Literal["hours", "minutes", "seconds", "clock"]
     depart_periods: str
     occupancies: Mapping[str, float]
+    free_modes: Literal["avoid-tolls", "pay-tolls"]
     day: str
     vot: float
     demand_scale: float

@@ -18,9 +18,9 @@ pub struct Options {
     /// The classes of the skims, each with one of the study's, such as SOV=drivealone,HOV2=shared2 [default: all, in capitals]
     #[arg(long, value_name = "NAME=CLASS", value_delimiter = ',', value_parser = named_class, requires = "periods")]
     classes: Vec<(String, String)>,
-    /// What the skims of tolls are called, such as BTOLL
-    #[arg(long, value_name = "NAME", default_value = "TOLL")]
-    toll_name: String,
+    /// Writes each class's tolls under this one name, instead of as TOLL and its parts BTOLL and VTOLL
+    #[arg(long, value_name = "NAME")]
+    toll_name: Option<String>,
     /// Writes each trip's result, for the list of trips that was imported into this folder
     #[arg(long, value_name = "DIR")]
     trips: Option<PathBuf>,

@@ -67,7 +67,7 @@ pub fn validate(Options { study, observed, out }: &Options, models: &Models) -> 
             .notes()
             .filter(|line| line.starts_with("read:"))
             .for_each(|line| note(format_args!("{line}")));
-        Ok((Validation::of(&observed, &record, &last)?, record.warnings))
+        Ok((Validation::of(&observed, (&Folder::at(study), &record), &last)?, record.warnings))
     };
     let (validation, warnings) = find().map_err(Exit::BadInput.mark())?;
     let name = study.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned();

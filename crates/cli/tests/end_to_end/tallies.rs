@@ -258,3 +258,50 @@ fn a_count_of_both_directions_is_never_set_against_one() {
         record["summary"][0]["counted"] == 600.0 && record["warnings"].to_string().contains("no way back")
     );
 }
+
+/// The counts of `a` and `b` pull the trips from node 1 in opposite directions.
+#[test]
+fn a_calibration_gives_one_demand_however_often_a_road_was_counted() {
+    let rig = fan("07:00-08:00");
+    rig.write(
+        "files/demand.csv",
+        "origin,destination,class,trips\n1,2,car,900\n1,2,truck,100\n1,3,car,800\n1,4,car,400\n",
+    );
+    std::fs::remove_dir_all(rig.path("roads"))
+        .and_then(|()| std::fs::remove_dir_all(rig.path("study")))
+        .unwrap();
+    rig.import("");
+    rig.assign("", "study");
+    let adjusted = |out: &str, of_a: &str| {
+        let rows = format!("{of_a} b,car,1,560 c,car,1,300").replace(' ', "\n");
+        rig.write("counts.csv", &format!("link_id,class,day,count\n{rows}\n"));
+        rig.ok(&format!(
+            "calibrate study --counts counts.csv --holdout 0 --rounds 1 --sequential --no-report --out {out}"
+        ));
+        std::fs::read(rig.path(out).join("network.bin")).unwrap()
+    };
+    let once = adjusted("once", "a,car,1,1200 a,truck,1,150");
+    for (out, of_a) in [
+        ("days", "a,car,1,1150 a,car,2,1200 a,car,3,1250 a,car,4,1200 a,truck,1,150"),
+        ("dead", "a,car,1,1150 a,car,2,0 a,car,3,1250 a,truck,1,150"),
+        ("all", "a,car,1,1200 a,truck,1,150 a,all,1,1350"),
+    ] {
+        assert!(adjusted(out, of_a) == once, "{out}");
+    }
+}
+
+#[test]
+fn a_total_is_not_set_against_half_of_a_divided_road() {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
+    rig.write("files/node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n3,1000,30\n4,0,30\n5,1000,600\n");
+    let links = "east,1,2,1000,Main\nend,2,3,30,\nwest,3,4,1000,Main\nlane,3,5,570,Mill";
+    rig.write("files/link.csv", &format!("link_id,from_node_id,to_node_id,length,name\n{links}\n"));
+    rig.write("files/demand.csv", "origin,destination,trips\n1,4,300\n1,5,100\n");
+    rig.import("");
+    rig.assign("", "study");
+    let record = validated(&rig, "link_id,direction,count\neast,Total,700\nlane,Total,100\n");
+    assert!(record["warnings"].to_string().contains("no way back, such as `east`: 1"), "{record}");
+    assert_eq!([&record["summary"][0]["counted"], &record["summary"][0]["modelled"]], [100.0, 100.0]);
+}

@@ -231,3 +231,34 @@ fn the_study_of_an_expanded_list_gives_a_range_that_holds_the_whole_lists_hours(
         assert!(rig.ok("status study").contains(&format!("anything from {low:.0} to {high:.0}")));
     }
 }
+
+/// Of 90 s, the way on is green for 70 and the turn for 10. A lone vehicle waits for half of its red, times the share of that.
+#[test]
+fn a_journey_waits_for_its_own_turns_light() {
+    let rig = crate::fork::fork(3000, 0);
+    for (name, table) in [
+        (
+            "link",
+            "link_id,from_node_id,to_node_id,length,lanes,free_speed,capacity main,2,3,3000,3,60,1800 out,3,4,1000,2,60,1800 side,3,5,2100,2,60,1800",
+        ),
+        (
+            "movement",
+            "node_id,ib_link_id,mvmt_id,ob_link_id,start_ib_lane,end_ib_lane 3,main,t,out,2,3 3,main,l,side,1,1",
+        ),
+        ("signal_timing_plan", "timing_plan_id,cycle_length day,90"),
+        ("signal_timing_phase", "timing_phase_id,timing_plan_id,min_green,clearance 1,day,70,5 2,day,10,5"),
+        ("signal_phase_mvmt", "timing_phase_id,mvmt_id 1,t 2,l"),
+        ("demand", "o_node_id,d_node_id,volume 2,4,900 2,5,110"),
+    ] {
+        rig.write(&format!("files/{name}.csv"), &format!("{}\n", table.replace(' ', "\n")));
+    }
+    rig.import("");
+    rig.assign("", "study");
+    let journeys = "route,link_id,period,observed_seconds\non,main,07:10-07:50,\n,out,,240\nturn,main,07:10-07:50,\n,side,,340\n";
+    let modelled = figures(&validated(&rig, "journeys.csv", journeys)["journey_times"], "modelled");
+    let expected = [180.0 + 20.0 * 20.0 / 180.0 + 60.0, 180.0 + 80.0 * 80.0 / 180.0 + 126.0];
+    assert!(
+        (0..2).all(|at| (0.0..5.0).contains(&(modelled[at] - expected[at] + 1.0))),
+        "{modelled:?} for {expected:?}"
+    );
+}

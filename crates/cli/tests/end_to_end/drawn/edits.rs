@@ -47,7 +47,9 @@ impl Cuts {
         let along = |ends: [i64; 2]| {
             let (nodes, [from, to]) = (self.nodes(ends), ends.map(place));
             let steps = nodes.len() as f64 - 1.0;
-            let at = move |step: i32| [0, 1].map(|axis| from[axis] + (to[axis] - from[axis]) * f64::from(step) / steps);
+            let at = move |step: i32| {
+                [0, 1].map(|axis| from[axis] + (to[axis] - from[axis]) * f64::from(step) / steps)
+            };
             nodes.into_iter().zip((0..).map(at))
         };
         ROADS.into_iter().flat_map(along).collect()
@@ -82,10 +84,13 @@ fn figures(rig: &Rig, project: Option<&str>) -> BTreeMap<String, f64> {
     let scenario = Scenario::load(&rig.path("roads/scenario.toml"), &[] as &[&str]).unwrap();
     let changes = project.map_or_else(Default::default, |text| {
         rig.write("project.toml", text);
-        Project::read(&rig.path("project.toml"), &scenario).unwrap_or_else(|error| panic!("{error}\n{text}")).changes
+        Project::read(&rig.path("project.toml"), &scenario)
+            .unwrap_or_else(|error| panic!("{error}\n{text}"))
+            .changes
     });
     let roads = roads_of(&scenario).unwrap();
-    let (mut rules, mut links) = (roads.rules.clone(), BTreeMap::from_iter(roads.links().map(|it| (it.id, it))));
+    let (mut rules, mut links) =
+        (roads.rules.clone(), BTreeMap::from_iter(roads.links().map(|it| (it.id, it))));
     let mut names = BTreeMap::from_iter((0..roads.intersections).map(|lp| (lp, roads.intersection_name(lp))));
     rules.retain(|link| changes.get(&link).is_none_or(|change| change.rules.is_none()));
     for (&id, change) in &changes {
@@ -97,7 +102,8 @@ fn figures(rig: &Rig, project: Option<&str>) -> BTreeMap<String, f64> {
     let (all, book) = (Vec::from_iter(links.values().copied()), Rulebook::new(rules));
     links.retain(|id, _| changes.get(id).is_none_or(|change| !change.closed));
     let name = |link: &Link| {
-        let is_reserved = links.get(&link.id.wrapping_sub(1)).is_some_and(|it| (it.from, it.to) == (link.from, link.to));
+        let is_reserved =
+            links.get(&link.id.wrapping_sub(1)).is_some_and(|it| (it.from, it.to) == (link.from, link.to));
         format!("{}>{}{}", names[&link.from], names[&link.to], if is_reserved { "r" } else { "" })
     };
     let is_old = |node| names[&node].len() == 1;
@@ -119,7 +125,8 @@ fn figures(rig: &Rig, project: Option<&str>) -> BTreeMap<String, f64> {
             ];
             figures.extend(own.map(|(what, figure)| (format!("{what} of {} at {time}", name(link)), figure)));
         }
-        let mut walks = Vec::from_iter(links.values().filter(|link| is_old(link.from)).map(|link| vec![link]));
+        let mut walks =
+            Vec::from_iter(links.values().filter(|link| is_old(link.from)).map(|link| vec![link]));
         while let Some(walk) = walks.pop() {
             let (ids, last) = (Vec::from_iter(walk.iter().map(|link| link.id)), walk[walk.len() - 1]);
             let path = Vec::from_iter(walk.iter().map(|link| name(link))).join(" ");
@@ -131,11 +138,19 @@ fn figures(rig: &Rig, project: Option<&str>) -> BTreeMap<String, f64> {
                 });
                 let own = [("ban", f64::from(u8::from(entry.is_banned))), ("toll", entry.toll as f64)];
                 let own = own.into_iter().chain([("wait", f64::from(entry.penalty_ms + wait_ms))]);
-                figures.extend(own.map(|(what, figure)| (format!("{what} on {path} for {class} at {time}"), figure)));
+                figures.extend(
+                    own.map(|(what, figure)| (format!("{what} on {path} for {class} at {time}"), figure)),
+                );
             }
             let may_follow = |next: &&Link| next.from == last.to && (is_old(last.to) || next.to != last.from);
             let is_short = walk.iter().filter(|link| is_old(link.to)).count() < 3;
-            walks.extend(links.values().filter(|_| is_short).filter(may_follow).map(|next| [&walk[..], &[next]].concat()));
+            walks.extend(
+                links
+                    .values()
+                    .filter(|_| is_short)
+                    .filter(may_follow)
+                    .map(|next| [&walk[..], &[next]].concat()),
+            );
         }
     }
     figures
@@ -143,7 +158,9 @@ fn figures(rig: &Rig, project: Option<&str>) -> BTreeMap<String, f64> {
 
 fn assert_alike(seed: u64, [before, edited]: [Rig; 2], project: &str) {
     let (found, expected) = (figures(&before, Some(project)), figures(&edited, None));
-    let is_near = |(what, figure): &(&String, &f64)| found.get(*what).is_some_and(|it| (it - *figure).abs() <= 0.004 * *figure);
+    let is_near = |(what, figure): &(&String, &f64)| {
+        found.get(*what).is_some_and(|it| (it - *figure).abs() <= 0.004 * *figure)
+    };
     let wrong = expected.iter().filter(|it| !is_near(it)).map(|(what, it)| (what, it, found.get(what)));
     assert_eq!(Vec::from_iter(wrong.take(5)), [], "seed {seed}:\n{project}");
     assert_eq!(found.len(), expected.len(), "seed {seed}:\n{project}");
@@ -185,11 +202,15 @@ fn map(seed: u64, cuts: &Cuts, signals: &[i64]) -> Rig {
     let tags = |node| if signals.contains(&node) { "highway=traffic_signals" } else { "" };
     let nodes = Vec::from_iter(cuts.places().into_iter().map(|(node, place)| (node, place, tags(node))));
     let ways = Vec::from_iter(ways.iter().map(|(id, nodes, tags)| (*id, nodes.clone(), tags.as_str())));
-    let relations = Vec::from_iter(relations.iter().map(|it| (it.as_str(), "type=restriction,restriction=no_left_turn")));
+    let relations =
+        Vec::from_iter(relations.iter().map(|it| (it.as_str(), "type=restriction,restriction=no_left_turn")));
     fs::create_dir(rig.path("files")).unwrap();
     fs::write(rig.path("files/map.osm.pbf"), with_relations(&nodes, &ways, &relations)).unwrap();
     rig.write("files/demand.csv", "origin,destination,class,trips\n1,2,car,5\n1,2,truck,5\n");
-    rig.ok(&format!("import osm files --period 07:00-08:00 --capacity-scale {} --out roads", [1.0, 0.9][seed as usize % 2]));
+    rig.ok(&format!(
+        "import osm files --period 07:00-08:00 --capacity-scale {} --out roads",
+        [1.0, 0.9][seed as usize % 2]
+    ));
     rig
 }
 
@@ -198,7 +219,9 @@ fn a_map_with_a_project_is_the_map_that_is_edited_alike() {
     each_case(0..12, |seed, dice| {
         let [before, after] = [(); 2].map(|()| Vec::from_iter((1..=9).filter(|_| dice.bool())));
         let cuts = if seed % 4 == 0 { Cuts::default() } else { Cuts::drawn(dice) };
-        let id = |from: i64, to: i64| format!("'{}-1{}'", 1000 * from.min(to) + from.max(to), if from > to { "r" } else { "" });
+        let id = |from: i64, to: i64| {
+            format!("'{}-1{}'", 1000 * from.min(to) + from.max(to), if from > to { "r" } else { "" })
+        };
         let degrees = |[east, north]: [f64; 2]| [10.0 + east / 55_597.5, 60.0 + north / 111_195.0];
         let mut project = String::new();
         for node in (1..=9).filter(|node| before.contains(node) != after.contains(node)) {
@@ -209,7 +232,10 @@ fn a_map_with_a_project_is_the_map_that_is_edited_alike() {
             };
             let from = Vec::from_iter(neighbours(node).into_iter().map(approach)).join(", ");
             let plan = format!("cycle = 60\ngreens = [{{ from = [{from}], start = 0, length = 27 }}]");
-            project += &format!("[[signal]]\nnode = {node}\n{}\n", if after.contains(&node) { &plan } else { "remove = true" });
+            project += &format!(
+                "[[signal]]\nnode = {node}\n{}\n",
+                if after.contains(&node) { &plan } else { "remove = true" }
+            );
         }
         project += &cuts.project(|[from, to]| format!("{}, {}", id(from, to), id(to, from)), degrees);
         assert_alike(seed, [map(seed, &Cuts::default(), &before), map(seed, &cuts, &after)], &project);
@@ -219,7 +245,9 @@ fn a_map_with_a_project_is_the_map_that_is_edited_alike() {
 fn tables(seed: u64, cuts: &Cuts) -> Rig {
     let (rig, mut dice) = (Rig::new(), Rng::with_seed(seed));
     let [mut links, mut lanes, mut timed, mut turns, mut lit] = [const { Vec::new() }; 5];
-    for (road, ends) in ROADS.into_iter().enumerate().flat_map(|(road, [a, b])| [(road, [a, b]), (road, [b, a])]) {
+    for (road, ends) in
+        ROADS.into_iter().enumerate().flat_map(|(road, [a, b])| [(road, [a, b]), (road, [b, a])])
+    {
         let [bars, tolls, varies, reserves] = [(); 4].map(|()| dice.u8(0..3) == 0 && road > 0);
         let (count, capacity, nodes) = (dice.u8(2..=3), 100 * dice.u32(8..20), cuts.nodes(ends));
         for (piece, [from, to]) in nodes.windows(2).map(|it| [it[0], it[1]]).enumerate() {
@@ -229,7 +257,11 @@ fn tables(seed: u64, cuts: &Cuts) -> Rig {
             links.push(format!("{id},{from},{to},true,{metres},{count},50,{capacity},{uses},{toll}"));
             timed.extend((varies && !reserves).then(|| format!("{id},{id},11111111_0700_0800,1,30")));
             let uses = |lane| if lane == 1 { "truck" } else { "all" };
-            lanes.extend((1..=count).filter(|_| reserves).map(|lane| format!("{id}_{lane},{id},{lane},{}", uses(lane))));
+            lanes.extend(
+                (1..=count)
+                    .filter(|_| reserves)
+                    .map(|lane| format!("{id}_{lane},{id},{lane},{}", uses(lane))),
+            );
         }
     }
     for node in 2..=9 {
@@ -249,11 +281,19 @@ fn tables(seed: u64, cuts: &Cuts) -> Rig {
     let phases = [2, 5, 8].into_iter().flat_map(|at| [0, 1].map(|it| format!("{at}{it},{at},40,5")));
     for (name, heading, rows) in [
         ("node", "node_id,x_coord,y_coord", nodes),
-        ("link", "link_id,from_node_id,to_node_id,directed,length,lanes,free_speed,capacity,allowed_uses,toll", links),
+        (
+            "link",
+            "link_id,from_node_id,to_node_id,directed,length,lanes,free_speed,capacity,allowed_uses,toll",
+            links,
+        ),
         ("lane", "lane_id,link_id,lane_num,allowed_uses", lanes),
         ("link_tod", "link_tod_id,link_id,time_day,lanes,free_speed", timed),
         ("movement", "mvmt_id,node_id,ib_link_id,ob_link_id,penalty", turns),
-        ("signal_timing_plan", "timing_plan_id,controller_id,cycle_length", [2, 5, 8].map(|at| format!("{at},{at},90")).into()),
+        (
+            "signal_timing_plan",
+            "timing_plan_id,controller_id,cycle_length",
+            [2, 5, 8].map(|at| format!("{at},{at},90")).into(),
+        ),
         ("signal_timing_phase", "timing_phase_id,timing_plan_id,min_green,clearance", phases.collect()),
         ("signal_phase_mvmt", "timing_phase_id,mvmt_id", lit),
     ] {

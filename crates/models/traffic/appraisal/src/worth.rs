@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_report::interval::Interval;
 
-use crate::inputs::{Inputs, Rules};
+use crate::inputs::{Collector, Inputs, Rules};
 use crate::ledger::{Item, Ledger};
 use crate::run::{Finding, Run};
 use crate::service::Service;
@@ -23,6 +23,8 @@ pub struct Project<'a> {
     pub bcr: Option<Interval>,
     /// By the rules that were not chosen.
     pub other_bcr: Option<Interval>,
+    /// Whether a private operator gets the tolls, and not the transport budget.
+    has_private_tolls: bool,
     /// Why it has no ratio, and whatever else the user should hear of it.
     pub remarks: Vec<String>,
 }
@@ -60,8 +62,18 @@ impl<'a> Project<'a> {
         };
         let known = Item::ALL.into_iter().filter(is_known);
         let present_values = known.map(|item| (item, ledger.present_value(item, settings))).collect();
-        let mut project =
-            Self { name, findings, ledger, present_values, npv: None, bcr: None, other_bcr: None, remarks };
+        let has_private_tolls = settings.toll_collector == Some(Collector::Private);
+        let mut project = Self {
+            name,
+            findings,
+            ledger,
+            present_values,
+            npv: None,
+            bcr: None,
+            other_bcr: None,
+            has_private_tolls,
+            remarks,
+        };
         if has_benefits && costs.is_some() {
             project.judge(inputs);
         }
@@ -94,6 +106,9 @@ impl<'a> Project<'a> {
                 format!("Its ratio is too large to be likely. Costs are in whole {}, not thousands or millions.", settings.currency)
             }),
             is_open.then(|| "Its ratio is by US DOT's rule, and TAG's gives another. Set `rules` to \"usdot\" or \"tag\".".into()),
+            (rules == Rules::Tag && settings.toll_collector.is_none() && self.cost_of(&[Item::Revenue]) != 0.0).then(|| {
+                "Its change in tolls is set against its costs, as if the public budget got them. Set `toll_collector` to \"public\" or \"private\".".into()
+            }),
             is_unsettled.then(|| "Its saving had not settled, so more iterations could still move the ratio.".into()),
         ];
         self.remarks.extend(remarks.into_iter().flatten());
@@ -104,6 +119,7 @@ impl<'a> Project<'a> {
     pub fn denominator(&self, rules: Rules) -> f64 {
         self.cost_of(match rules {
             Rules::Usdot => &[Item::Capital],
+            Rules::Tag if self.has_private_tolls => &[Item::Capital, Item::Maintenance],
             Rules::Tag => &[Item::Capital, Item::Maintenance, Item::Revenue],
         })
     }

@@ -12,7 +12,6 @@ use crate::network::{FILE_KEY, open};
 use crate::notes::Notes;
 use crate::options::Options;
 use crate::other_demand::SavedTables;
-use crate::problem::Place;
 use crate::progress::Progress;
 use crate::provenance::Provenance;
 use crate::routing::assign;
@@ -42,20 +41,24 @@ impl AllTrips {
     ) -> Option<(Bytes, Routing, Option<Vec<u8>>)> {
         let sample = Compiled::open(sample.clone()).ok()?;
         let trips = sample.trips() as usize;
-        options.sample.filter(|&share| share < 1.0 && trips as f64 / share <= MOST_KEPT_TRIPS)?;
+        options.sample.filter(|&share| share < 1.0 && !Self::are_too_many(trips, share))?;
         progress.begin("Reading all the trips, for verdicts");
         let (options, mut notes) = (Options { sample: None, ..options.clone() }, Notes::new(&options.accept));
         let Dataset { mut roads, mut demand, factors } = formats::read(&options, &mut notes).ok()?;
         if factors.flow != 1.0 || demand.trips.len() <= trips {
             return None;
         }
-        rules::settle(&mut roads, options.vot, &Place::whole(&options.path), &mut notes).ok()?;
+        rules::settle(&mut roads, &options, &mut notes).ok()?;
         // The sample's study will give better routes than more rounds would.
         assign(&roads, &mut demand, 1, factors.flow, progress, &mut notes);
         roads.restore_unwanted();
         let whole = Bytes::from(sample.named_in(compile(&roads, &demand).ok()?));
         let saved = SavedTables::pack(&whole, &demand, &notes.reading, &options);
         Some((whole, Routing::of(&demand, " of the whole table"), saved))
+    }
+
+    pub(crate) fn are_too_many(sampled: usize, share: f64) -> bool {
+        share < 1.0 && sampled as f64 / share > MOST_KEPT_TRIPS
     }
 
     /// The contents of that file, if the scenario names one.

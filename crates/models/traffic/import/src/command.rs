@@ -77,9 +77,11 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let mut notes = Notes::new(&options.accept);
     progress.begin("Reading the files");
     let Dataset { mut roads, mut demand, factors } = formats::read(options, &mut notes)?;
-    rules::settle(&mut roads, options.vot, &Place::whole(&options.path), &mut notes)?;
+    rules::settle(&mut roads, options, &mut notes)?;
     assign(&roads, &mut demand, options.rounds, factors.flow, progress, &mut notes);
     progress.begin("Compiling");
+    let too_many = options.sample.filter(|&share| AllTrips::are_too_many(demand.trips.len(), share));
+    let of_cells = too_many.and_then(|share| Routing::of_cells(&demand, &roads, share));
     roads.restore_unwanted();
     let (input, load) = (Place::whole(&options.path), Load::of(&roads, &demand, factors.flow));
     load.check(&roads, &demand, &input, &mut notes)?;
@@ -89,9 +91,11 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     // A sample may have missed the trips that have no route, or have too many of them.
     let (all_trips, routing, saved) = match all_trips {
         Some((whole, routing, saved)) => (Some(whole), routing, saved),
-        None => {
-            (None, Routing::of(&demand, ""), SavedTables::pack(&compiled, &demand, &notes.reading, options))
-        }
+        None => (
+            None,
+            of_cells.unwrap_or_else(|| Routing::of(&demand, "")),
+            SavedTables::pack(&compiled, &demand, &notes.reading, options),
+        ),
     };
     routing.check(&roads, &input, &mut notes)?;
 

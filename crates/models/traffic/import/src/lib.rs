@@ -14,6 +14,7 @@ mod crs;
 mod demand;
 mod editions;
 mod formats;
+mod free_modes;
 mod gravity;
 mod incidents;
 mod labels;

@@ -2,12 +2,16 @@
 
 use tidewarp_traffic::rules::{Class, Rules};
 
+use crate::checks::Sample;
+
 /// The words for the currencies in which [`Class::USUAL_VALUE_OF_TIME`] is about right.
 const USUAL: &str = "usd eur gbp chf cad aud nzd sgd $ € £ ¢ us$ c$ ca$ a$ au$ nz$ s$ dollar dollars euro euros pound pounds \
                      sterling cent cents ct eurocent eurocents pence penny fr sfr us u s american canadian australian british uk";
 /// Others, as far as they need telling from a remark in a heading.
 const OTHERS: &str = "aed ars bdt bgn brl clp cny cop czk dkk egp hkd huf idr ils inr isk jpy kes krw mad mxn myr ngn nok pen \
                       php pkr pln rmb ron rsd rub sar sek thb try twd uah vnd zar yen yuan won rupees pesos kr rs ¥ ₹ ₩ ₽ ₺ ₫ 円 元";
+/// If most tolls are more than this, in a currency that nothing names, they are hardly dollars, euros or pounds.
+const MOST_USUAL_TOLL: f64 = 15.0;
 const FIX: &str = "state what a vehicle would pay to save an hour, by importing with --vot, or with a `vot` for each class in \
                    a list of tables";
 
@@ -32,11 +36,21 @@ pub fn weigh_tolls(rules: &Rules, currency: Option<&str>) -> Result<Option<Strin
     let classes = if rules.classes.is_empty() { &cars[..] } else { &rules.classes };
     let pays = |id| rules.tolls.iter().any(|toll| toll.price > 0.0 && toll.classes.has(id));
     let unvalued = classes.iter().zip(0..).filter(|&(class, id)| class.value_of_time.is_none() && pays(id));
-    let names = Vec::from_iter(unvalued.map(|(class, _)| format!("`{}`", class.name))).join(", ");
+    let names = Vec::from_iter(unvalued.clone().map(|(class, _)| format!("`{}`", class.name))).join(", ");
+    // Trucks pay much more than cars, so the class that pays least tells.
+    let middle_toll =
+        |(_, id)| Sample::of(rules.tolls.iter().filter(|it| it.classes.has(id)).map(|it| it.price));
+    let least = unvalued.filter_map(middle_toll).map(|tolls| tolls.median()).fold(f64::MAX, f64::min);
     match currency {
         _ if names.is_empty() => Ok(None),
         Some(currency) if !words(currency).iter().all(|word| is_among(word, USUAL)) => Err((
             format!("the tolls are in {currency}, and nothing says what an hour is worth in that to {names}"),
+            FIX,
+        )),
+        None if least > MOST_USUAL_TOLL => Err((
+            format!(
+                "a usual toll is {least}, in a currency that nothing names, and nothing says what an hour is worth in that to {names}"
+            ),
             FIX,
         )),
         _ => Ok(Some(format!(

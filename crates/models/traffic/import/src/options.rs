@@ -68,6 +68,14 @@ pub enum DepartUnit {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FreeModes {
+    /// A link is closed to them while it would charge them
+    AvoidTolls,
+    /// They may pay any toll, as at a bridge
+    PayTolls,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Day {
     Sunday,
     Monday,
@@ -111,6 +119,9 @@ pub struct Options {
     /// The persons in a vehicle, for the modes whose names begin so, such as SHARED3=3.33. Their rows count persons
     #[arg(long, value_name = "MODE=PERSONS", value_delimiter = ',', value_parser = occupancy)]
     pub occupancies: Vec<(String, f64)>,
+    /// What the drivers do who have chosen not to pay, such as those of DRIVEALONEFREE
+    #[arg(long, value_name = "WHAT")]
+    pub free_modes: Option<FreeModes>,
     /// The day whose rules and signal plans apply, in files that tell days apart; otherwise Wednesday
     #[arg(long)]
     pub day: Option<Day>,

@@ -2,14 +2,17 @@
 
 use tidewarp_traffic::rules::{Class, Hours, Rulebook, Variation};
 
+use crate::free_modes;
 use crate::money::weigh_tolls;
 use crate::notes::Notes;
+use crate::options::Options;
 use crate::problem::{Place, Result};
 use crate::roads::Roads;
 
-/// `vot` is the value of time of the classes that have none.
-pub fn settle(roads: &mut Roads, vot: Option<f64>, input: &Place, notes: &mut Notes) -> Result<()> {
+pub fn settle(roads: &mut Roads, options: &Options, notes: &mut Notes) -> Result<()> {
+    let (input, vot) = (&Place::whole(&options.path), options.vot);
     roads.rules.tidy();
+    free_modes::settle(&mut roads.rules, options.free_modes, input, notes)?;
     if !roads.rules.are_sound(roads.links.len() as u32) {
         let fix = "check the classes, the tolls, the signal plans and the changes through the day";
         return Err(input.clone().error("a rule of the road has a figure that is out of range", fix));

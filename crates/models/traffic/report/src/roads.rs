@@ -126,6 +126,11 @@ impl Roads {
         self.network.links_at(to).into_iter().find(|link| link.id == id)
     }
 
+    /// The links that a vehicle may go on by, but for turning back.
+    pub fn onward(&self, link: &Link) -> Vec<u32> {
+        link.onward(&self.network.links_at(link.to))
+    }
+
     pub fn incidents(&self, link: &Link) -> Vec<Incident> {
         self.network.incidents_on(link)
     }
@@ -152,7 +157,7 @@ impl Roads {
         while time < end {
             let (mut factor, mut until) = capacity_at(&incidents, time);
             if let Some(rulebook) = planned {
-                let onward = link.onward(&self.network.links_at(link.to));
+                let onward = self.onward(link);
                 factor *= rulebook.green_share(link.id, link.lanes.into(), &onward, time);
                 until =
                     rulebook.changes_at_end(link.id).filter(|&change| change > time).fold(until, Time::min);

@@ -36,7 +36,7 @@ fn in_words(rules: &Rules, roads: &Roads, changes: &Changes) -> Vec<String> {
     let seconds = |ms: u32| f64::from(ms) / 1000.0;
     let tolls = rules.tolls.iter().map(|it| {
         let who = if it.paid_turns.is_empty() { "" } else { " on joining the toll road" };
-        format!("a toll of {}{who}{}", it.price, scope(it.classes, it.hours))
+        format!("a toll of {}{who}{}", (it.price * 1e4).round() / 1e4, scope(it.classes, it.hours))
     });
     let bans =
         rules.bans.iter().map(|it| format!("banned{}{}", after(&it.links), scope(it.classes, it.hours)));

@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 pub use costs::{Cost, Costs};
 pub use crashes::Crashes;
 pub use runs::RunRow;
-pub use settings::{Rules, Settings};
+pub use settings::{Collector, Rules, Settings};
 use tidewarp_import::{Column, InputError, Located, Table};
 use tidewarp_report::measures::Rates;
 pub use values::Values;

@@ -21,12 +21,22 @@ const TAG_YEARS: Year = 60;
 /// Its discount rate falls after so many.
 const TAG_FIRST_RATE_YEARS: Year = 30;
 
+const CARBON: [&str; 4] = ["co2", "co2e", "carbon", "carbon_dioxide"];
+
 /// Whose definition of the ratio is used.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Rules {
     Usdot,
     Tag,
+}
+
+/// Who gets the tolls.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Collector {
+    Public,
+    Private,
 }
 
 pub struct Settings {
@@ -36,6 +46,7 @@ pub struct Settings {
     pub last_year: Year,
     /// `None` if the file does not say.
     pub stated_rules: Option<Rules>,
+    pub toll_collector: Option<Collector>,
     /// Each holds from its year on.
     pub discount_rates: BTreeMap<Year, f64>,
     /// Of a tonne, by the pollutant's name in lower case.
@@ -61,6 +72,8 @@ struct Written {
     opening_year: Year,
     years: Year,
     rules: Option<Rules>,
+    toll_collector: Option<Collector>,
+    carbon_discount_rate: Option<Value>,
     #[serde(default)]
     later_discount_rates: toml::Table,
     #[serde(default)]
@@ -155,16 +168,44 @@ impl Settings {
             "pollutants have prices, but there is no rates.csv beside this file to say what vehicles emit; \
              add one, or take the prices out"
         );
-        Ok(Self {
+        let mut settings = Self {
             currency: written.currency.trim().into(),
             price_year,
             opening_year,
             last_year: opening_year + years - 1,
             stated_rules: written.rules,
+            toll_collector: written.toll_collector,
             discount_rates,
             prices,
             files,
-        })
+        };
+        if let Some(stated) = &written.carbon_discount_rate {
+            rate(stated)
+                .and_then(|rate| settings.discount_carbon_at(rate))
+                .context("carbon_discount_rate")?;
+        }
+        Ok(settings)
+    }
+
+    /// Each year's price becomes that which has the same present value at the usual rates.
+    fn discount_carbon_at(&mut self, rate: f64) -> Result<()> {
+        let factors = BTreeMap::from_iter(self.years().map(|year| {
+            (
+                year,
+                (1.0 + rate).powf(f64::from(self.price_year) - f64::from(year)) / self.discount_factor(year),
+            )
+        }));
+        ensure!(
+            CARBON.iter().any(|name| self.prices.contains_key(*name)),
+            "it would have no effect, since `co2` has no price"
+        );
+        let own = self.prices.iter_mut().filter(|(name, _)| CARBON.contains(&name.as_str()));
+        // Prices that begin too late are left to be refused.
+        for (_, price) in own.filter(|(_, price)| price.begins_after(self.opening_year).is_none()) {
+            *price =
+                Series(factors.iter().map(|(&year, factor)| (year, price.in_year(year) * factor)).collect());
+        }
+        Ok(())
     }
 
     pub fn rules(&self) -> Rules {

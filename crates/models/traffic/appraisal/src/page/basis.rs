@@ -1,7 +1,7 @@
 //! What every page says of how its figures were made.
 
 use super::html::{Html, element, table, text, within};
-use crate::inputs::{Inputs, Rules, Settings};
+use crate::inputs::{Collector, Inputs, Rules, Settings};
 use crate::series::{Series, Year};
 use crate::worth::Project;
 
@@ -38,6 +38,9 @@ pub fn section(inputs: &Inputs, projects: &[Project]) -> Html {
     let rule = match settings.rules() {
         Rules::Usdot => {
             "The ratio follows US DOT: benefits and residual value, less maintenance, over capital. Tolls are a transfer."
+        }
+        Rules::Tag if settings.toll_collector == Some(Collector::Private) => {
+            "The ratio follows TAG: benefits and residual value, over capital and maintenance. Tolls go to a private operator."
         }
         Rules::Tag => {
             "The ratio follows TAG: benefits and residual value, less tolls paid, over capital and maintenance less revenue."

@@ -1,9 +1,13 @@
 //! The trips that have no route.
 
+use std::collections::{BTreeMap, HashMap};
+
 use super::Check;
 use crate::demand::{Demand, Reason, Skipped};
 use crate::notes::Notes;
+use crate::od_table::Cells;
 use crate::problem::{Place, Result};
+use crate::reach::Reach;
 use crate::roads::Roads;
 
 /// More trips than this share are dropped only if the user accepts it.
@@ -27,6 +31,35 @@ impl Routing {
             example: rows().max_by_key(|row| row.trips).cloned(),
             whose,
         }
+    }
+
+    /// For a sample of a table that is too large to route whole. Its cells show which zones no road joins, and only the
+    /// sample shows what banned turns cut off.
+    pub fn of_cells(demand: &Demand, roads: &Roads, share: f64) -> Option<Self> {
+        let cells: Cells = postcard::from_bytes(&demand.cells).ok()?;
+        let zones = &demand.zoning.zones;
+        let nodes = Vec::from_iter(
+            zones.iter().map(|it| Vec::from_iter(it.intersections.iter().map(|&node| node as usize))),
+        );
+        let (mut reaches, mut cut_off) = (HashMap::new(), BTreeMap::<[u32; 2], f64>::new());
+        let mut routed = 0.0;
+        for (class, ends, trips) in cells.totals() {
+            let reach = reaches.entry(class).or_insert_with(|| Reach::of(roads, class));
+            let [from, to] = ends.map(|zone| &nodes[zone as usize]);
+            let is_joined = from.iter().any(|&origin| to.iter().any(|&end| reach.joins([origin, end])));
+            *if is_joined { &mut routed } else { cut_off.entry(ends).or_default() } += trips / share;
+        }
+        let (ends, _) = cut_off.iter().max_by(|one, other| one.1.total_cmp(other.1))?;
+        let (unrouted, sampled) = (cut_off.values().sum::<f64>(), Self::of(demand, ""));
+        let [origin, destination] = ends.map(|zone| zones[zone as usize].id.clone());
+        let example =
+            Skipped { reason: Reason::NoRoute, origin, destination, trips: 0, person: None, leg: None };
+        (unrouted * share > sampled.unrouted as f64 - 1.0).then_some(Self {
+            routed: routed.round() as u64,
+            unrouted: unrouted.round() as u64,
+            example: Some(example),
+            whose: " of the whole table",
+        })
     }
 
     pub fn check(&self, roads: &Roads, place: &Place, notes: &mut Notes) -> Result<()> {

@@ -122,15 +122,20 @@ impl Modes {
         if self.defines(name) { self.meaning(name) } else { self.name(name).meaning() }
     }
 
-    /// How closely a name fits a class, if the class is among those that it stands for.
-    pub fn fit(&self, name: &str, class: &Class) -> Option<Fit> {
-        let is_car = class.kind == VehicleKind::Car;
-        let persons = match self.meaning(&class.name) {
+    /// Those in a vehicle, as far as the rules for car pools go.
+    pub fn persons_pooling(&self, class: &Class) -> f64 {
+        match self.meaning(&class.name) {
             Some(Meaning::Pools(least)) => class.occupancy.max(least.into()),
             // The mean of a whole table makes no car pool of it.
             Some(_) => 1.0,
             None => class.occupancy,
-        };
+        }
+    }
+
+    /// How closely a name fits a class, if the class is among those that it stands for.
+    pub fn fit(&self, name: &str, class: &Class) -> Option<Fit> {
+        let is_car = class.kind == VehicleKind::Car;
+        let persons = self.persons_pooling(class);
         let is_any_truck =
             |name: &str| names("trucks").iter().any(|any| self.are_alike(name, any)) || lists("trucks", name);
         let (fits, fit) = match self.meaning(name) {

@@ -74,6 +74,11 @@ pub struct Cells {
 }
 
 impl Cells {
+    /// Each one's class, ends and trips.
+    pub fn totals(&self) -> impl Iterator<Item = (ClassId, [u32; 2], f64)> {
+        self.all.iter().map(|&(class, _, ends, parts)| (class, ends, parts as f64 / PARTS as f64))
+    }
+
     /// `None` if `zone` has no number for one of their ends.
     pub fn volumes(&self, zone: impl Fn(u32) -> Option<u32>) -> Option<Vec<Volume>> {
         let mut volumes = Vec::new();

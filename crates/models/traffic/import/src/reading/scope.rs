@@ -101,7 +101,14 @@ pub fn claims(entries: &[Entry], scopes: &[Scope], statement: &Statement) -> Res
     let claim = |(whole, entry): (usize, &Entry)| match entry.role.vehicles() {
         Some(stated) if entry.is_stated && !stated.total_of.is_empty() => {
             let parts = stated.total_of.iter().map(|part| statement.find(part, &names));
-            Ok(Claim::Total(vec![parts.collect::<Result<_>>()?]))
+            let parts: Vec<usize> = parts.collect::<Result<_>>()?;
+            if parts.contains(&whole) {
+                return Err(statement.error(
+                    format!("`{}` is stated as the total of itself", entry.name),
+                    "name only its parts",
+                ));
+            }
+            Ok(Claim::Total(vec![parts]))
         }
         Some(_) if !entry.is_stated => Ok(claim_by_scope(whole, entries, scopes)),
         _ => Ok(Claim::Settled),

@@ -155,8 +155,14 @@ impl<Row: Ord + Copy> Sums<Row> {
                 } else if let Some((parts, _)) = compared.iter().find(|(_, it)| it.rows > 0) {
                     let verb = if parts.len() > 1 { "include" } else { "include or repeat" };
                     let doubt = format!("`{name}` seems to {verb} `{}`, but is not their sum", names(parts));
-                    (entries[whole].doubt, entries[whole].role) = (Some(doubt), Role::Ignored);
-                    self.series[whole].0.clear();
+                    // A period has all the trips of its peak hour, and more.
+                    let has_more = matches!(claim, Claim::Spanning { is_filled: false, .. })
+                        && self.may_hold(whole, parts)
+                        && parts.iter().all(|&part| !entries[part].is_stated);
+                    for &spare in if has_more { parts } else { std::slice::from_ref(&whole) } {
+                        (entries[spare].doubt, entries[spare].role) = (Some(doubt.clone()), Role::Ignored);
+                        self.series[spare].0.clear();
+                    }
                 }
                 return None;
             }

@@ -14,7 +14,7 @@ fn warnings(import: &Import) -> String {
 
 #[track_caller]
 fn assert_lists(files: Files, label: &str, text: &str) {
-    let import = files.import(&["--accept", "routes"]);
+    let import = files.import(if text.contains("no route") { &["--accept", "routes"] } else { &[] });
     let printed = import.summary.to_string();
     assert!(
         printed.lines().any(|line| line.trim().starts_with(label) && line.contains(text)),

@@ -336,3 +336,26 @@ fn metres_with_speeds_that_may_be_mph_are_refused() {
     assert!(town(28).try_import(&["--speed-unit", "mph"]).err().unwrap().fix.contains("--length-unit"));
     assert!(town(30).import(&[]).has_note("read as kph"));
 }
+
+#[test]
+fn trips_with_no_route_are_counted_in_a_table_too_large_to_keep() {
+    let files = crate::gmns::town_with_demand("A,D,60000000\nD,A,3000\n").edit(
+        "link.csv",
+        "west,A,B,true,1,36,1800,1",
+        "west,A,B,true,1,36,1800,9",
+    );
+    let import = files.import(&["--sample", "0.0001", "--accept", "demand", "--rounds", "1"]);
+    assert!(import.has_note("3000 trips of the whole table that have no route"), "{}", import.summary);
+}
+
+#[test]
+fn a_large_toll_in_no_named_currency_needs_a_value_of_time() {
+    let tolled = |toll| {
+        crate::gmns::town()
+            .with("link.csv", format!("link_id,from_node_id,to_node_id,length,toll\nx,A,D,2,{toll}\n"))
+    };
+    assert!(tolled(50).refusal(&[]).contains("--vot"));
+    assert!(tolled(8).import(&[]).has_note("an hour is worth 20"));
+    assert_eq!(tolled(50).import(&["--vot", "3000"]).tolls("07:00"), [50.0]);
+    assert_eq!(tolled(50).with("config.csv", "currency\nUSD\n").import(&[]).tolls("07:00"), [50.0]);
+}

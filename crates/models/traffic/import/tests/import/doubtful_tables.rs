@@ -215,3 +215,55 @@ fn a_page_of_parquet_that_fails_its_checksum_is_refused() {
     file[at] ^= 2;
     assert!(import_parquet(&file).unwrap_err().contains("checksum"));
 }
+
+#[test]
+fn a_heading_of_two_rows_tells_repeated_columns_apart() {
+    for heading in [
+        ",,07:00-08:00,07:00-08:00,17:00-18:00,17:00-18:00\norigin,destination,Car,HGV,Car,HGV",
+        "Zones,,07:00-08:00,,17:00-18:00,\norigin,destination,Car,HGV,Car,HGV",
+    ] {
+        let import =
+            crate::gmns::town().with("demand.csv", format!("{heading}\nA,D,10,1,20,3\n")).import(&[]);
+        assert_eq!((import.summary.trips, import.rules().classes.len()), (34, 2), "{}", import.summary);
+        assert!(import.has_note("(3) as vehicles of the class hgv in 17:00-18:00"), "{}", import.summary);
+    }
+    let by_class =
+        ",,Car,,HGV,\norigin,destination,07:00-08:00,17:00-18:00,07:00-08:00,17:00-18:00\nA,D,10,20,1,3\n";
+    assert!(
+        crate::gmns::town()
+            .with("demand.csv", by_class)
+            .import(&[])
+            .has_note("(3) as vehicles of the class hgv in 17:00-18:00")
+    );
+}
+
+#[test]
+fn further_columns_titles_and_steps_that_change_the_trips_are_heeded() {
+    let with = |table: &str| crate::gmns::town().with("demand.csv", table);
+    for (table, said) in [
+        ("origin,destination,trips,weight\nA,D,10,3\n", "\"weight\" = \"weight\""),
+        ("Person trips\norigin,destination,trips\nA,D,10\n", "by the title, `trips` counts persons"),
+        ("origin,destination,hour_ending,trips\nA,D,7,10\nA,D,8,20\n", "hours that end then"),
+        (
+            "origin,destination,period,trips\nA,D,07:00-10:00,100\nA,D,07:30-08:30,45\n",
+            "\"07:30-08:30\" = \"ignored\"",
+        ),
+    ] {
+        assert!(with(table).refusal(&[]).contains(said), "{}", with(table).refusal(&[]));
+    }
+    let stated = "[[table]]\nfile = 'demand.csv'\ncolumns = { a = { total_of = ['a'] }, b = 'vehicles' }";
+    assert!(
+        with("origin,destination,a,b\nA,D,10,5\n")
+            .with("demand.toml", stated)
+            .refusal(&[])
+            .contains("total of itself")
+    );
+    assert_eq!(
+        with("orig_taz,destination,destination_taz,trips\nA,B,D,1\n").import(&[]).run("")[0].destination,
+        "D"
+    );
+    let trips = with("origin,destination,start,trips\nA,D,06:00,10\nA,D,08:00,10\nA,D,10:00,10\n")
+        .import(&[])
+        .run("");
+    assert_eq!(trips.iter().filter(|trip| trip.depart / 3_600_000 == 7).count(), 5);
+}

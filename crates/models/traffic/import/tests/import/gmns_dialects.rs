@@ -126,9 +126,17 @@ fn the_way_back_keeps_the_figures_of_its_own_row() {
 fn a_flag_turns_a_link_round_only_for_dtalite() {
     let files = town_with_demand("A,D,1\nD,A,2\n")
         .with("link.csv", "from_node_id,to_node_id,length,dir_flag\nA,D,2,-1\n");
-    assert_eq!(files.import(&["--accept", "routes"]).summary.trips, 1);
+    let summary = files.import(&["--accept", "routes"]).summary;
+    assert_eq!(
+        (summary.trips, Vec::from_iter(summary.skipped)),
+        (1, vec![(tidewarp_import::Reason::NoRoute, 2)])
+    );
     let settings = "demand_files:\n- {file_name: demand.csv, mode_type: auto}\n";
-    assert_eq!(files.with("settings.yml", settings).import(&["--accept", "routes"]).summary.trips, 2);
+    let summary = files.with("settings.yml", settings).import(&["--accept", "routes"]).summary;
+    assert_eq!(
+        (summary.trips, Vec::from_iter(summary.skipped)),
+        (2, vec![(tidewarp_import::Reason::NoRoute, 1)])
+    );
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Small networks of each format, imported and run on the sequential engine.
 
+mod activitysim;
 mod broken_input;
 mod caveats;
 mod checks;

@@ -274,3 +274,9 @@ fn a_piece_without_a_price_does_not_cut_a_toll_road_in_two() {
         }
     }
 }
+
+#[test]
+fn the_mean_occupancy_of_all_cars_makes_no_car_pool_of_them() {
+    let table = "[[table]]\nfile = 'demand.csv'\nclass = 'car'\noccupancy = 2.1";
+    assert_eq!(block("hov=designated").with("demand.toml", table).import(&[]).routes(), [ROUND]);
+}

@@ -9,7 +9,7 @@ use tidewarp_report::Roads;
 use tidewarp_traffic::rules::ClassId;
 
 use super::solver::{CAUSES, Problem, Target};
-use crate::counts::{Count, Counts};
+use crate::counts::{Aim, Count, Counts};
 
 /// How far a demand may well be out, before any count is seen: as a whole, and by class, time, districts, zones and the pair of zones.
 /// A change that many cells share is cheap, so what the counts show is carried over to the roads that have none.
@@ -143,7 +143,7 @@ impl Cells {
     ) -> Problem {
         let mut passing = Vec::from_iter(self.of_trip.iter().zip(passes).flat_map(|(&cell, own)| {
             own.iter()
-                .filter(|&&count| counts.all[count as usize].is_fitted())
+                .filter(|&&count| counts.all[count as usize].aim().weight > 0.0)
                 .filter_map(move |&count| Some([cell?, count]))
         }));
         passing.sort_unstable();
@@ -153,10 +153,10 @@ impl Cells {
         // A count's own figure cannot say how far to trust it, or a dead detector would be trusted most.
         let variance = |vehicles: f64| 10.0 + self.expansion * vehicles + (COUNT_DOUBT * vehicles).powi(2);
         let target = |(count, modelled): (&Count, &f64)| {
-            let weight = if count.is_fitted() { count.weight } else { 0.0 };
+            let Aim { vehicles, weight } = count.aim();
             Target {
-                value: count.vehicles - modelled,
-                per_unit: (weight / (LEAST_SCATTER * variance(count.vehicles.max(*modelled)))).sqrt(),
+                value: vehicles - modelled,
+                per_unit: (weight / (LEAST_SCATTER * variance(vehicles.max(*modelled)))).sqrt(),
                 may_be_wrong: true,
                 in_total: weight,
             }

@@ -26,7 +26,7 @@ use tidewarp::{Chain, Folder, Scenario, note};
 use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner, judged_loading};
 use tidewarp_import::ImportedTrips;
 
-use crate::counts::{Count, Counts, Fit, road_draws};
+use crate::counts::{Count, Counts, Fit, geh, road_draws};
 use crate::names::{roads_of, sample_factors};
 use crate::runner::{ChainRunner, digest_of_runs};
 use crate::study::{State, Study, StudyRecord, describe, percent};
@@ -68,8 +68,9 @@ impl Round {
     fn judge(&mut self, counts: &Counts, says: &[f64]) {
         let (mut squares, mut weights) = (0.0, 0.0);
         for ((count, &modelled), say) in counts.all.iter().zip(&self.modelled).zip(says) {
-            let weight = if count.is_fitted() { count.weight * say } else { 0.0 };
-            (squares, weights) = (squares + weight * count.geh(modelled).powi(2), weights + weight);
+            let (aim, hours) = (count.aim(), count.hours());
+            let (weight, geh) = (aim.weight * say, geh(modelled / hours, aim.vehicles / hours));
+            (squares, weights) = (squares + weight * geh.powi(2), weights + weight);
         }
         self.error = (squares / weights).sqrt();
     }

@@ -1,5 +1,7 @@
 //! Traffic counts, and how well a loading matches them.
 
+mod aims;
+mod carriageways;
 mod columns;
 mod directions;
 mod file;
@@ -20,7 +22,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 
+pub use aims::Aim;
 use anyhow::{Result, ensure};
+use carriageways::Carriageways;
 use file::{Model, Read, Row};
 pub use fit::{Fit, GOOD_GEH, Volumes, share};
 pub use screenlines::Crossing;
@@ -89,6 +93,9 @@ pub struct Count {
     pub is_held_out: bool,
     /// Whether it only adds up others, and is kept for its screenline's sake.
     pub is_a_sum: bool,
+    /// For a calibration, in place of its own figure and weight.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    aim: Option<Aim>,
 }
 
 fn one_day() -> f64 {
@@ -98,6 +105,13 @@ fn one_day() -> f64 {
 impl Count {
     pub fn is_fitted(&self) -> bool {
         !self.is_a_sum && !self.is_held_out
+    }
+
+    pub fn aim(&self) -> Aim {
+        self.aim.unwrap_or(Aim {
+            vehicles: self.vehicles,
+            weight: if self.is_fitted() { self.weight } else { 0.0 },
+        })
     }
 
     pub fn is_a_test(&self) -> bool {
@@ -162,6 +176,7 @@ impl Counts {
             count.is_held_out = first_fitted.is_none_or(|&first| draw(count) < first);
         }
         ensure!(counts.all.iter().any(Count::is_fitted), "{file}: every count is held out");
+        aims::settle(&mut counts.all, roads.rules.classes_where(|_| true));
         Ok(counts)
     }
 
@@ -194,7 +209,7 @@ impl Counts {
             let is_needed = row.vehicles.is_some() || row.screenline.is_some() || row.lane.is_some();
             if is_needed { errors.keep(site) } else { site.ok() }
         }));
-        let unusable = leave_out_half_roads(&mut rows, &found);
+        let unusable = leave_out_half_roads(&mut rows, &found, roads);
         warnings.extend(unusable.clone());
         let place = |row: &Row, site: &Option<(String, Vec<Link>)>| {
             let (link_id, links) = match site {
@@ -247,6 +262,7 @@ impl Counts {
                 weight,
                 is_held_out,
                 is_a_sum: false,
+                aim: None,
             })
         };
         let mut screenlines = BTreeMap::<_, BTreeSet<_>>::new();
@@ -355,13 +371,23 @@ fn leave_out_other_hours(rows: &mut Vec<Row>, roads: &Roads, model: &Model) -> O
 }
 
 /// A divided road's other carriageway has nodes of its own, so nothing says which it is. Gives a warning.
-fn leave_out_half_roads(rows: &mut [Row], found: &[Option<(String, Vec<Link>)>]) -> Option<String> {
-    let mut names = Vec::new();
+fn leave_out_half_roads(
+    rows: &mut [Row],
+    found: &[Option<(String, Vec<Link>)>],
+    roads: &Roads,
+) -> Option<String> {
+    let (mut names, mut are_divided) = (Vec::new(), BTreeMap::new());
+    let carriageways = LazyCell::new(|| Carriageways::of(roads));
     for (row, (name, links)) in
         rows.iter_mut().zip(found).filter_map(|(row, site)| Some((row, site.as_ref()?)))
     {
-        if directions::direction_of(row).is_some_and(|it| directions::names_two_ways(&it))
-            && links.iter().all(|link| link.from == links[0].from && link.from != link.to)
+        // `Total` is all that a road has, which on a one-way street is one direction.
+        let mut is_divided =
+            || *are_divided.entry(links[0].id).or_insert_with(|| carriageways.has_a_twin(&links[0]));
+        if links.iter().all(|link| link.from == links[0].from && link.from != link.to)
+            && directions::direction_of(row).is_some_and(|it| {
+                directions::names_two_ways(&it) || directions::is_whole_road(&it) && is_divided()
+            })
             && row.vehicles.take().is_some()
         {
             names.push(name);

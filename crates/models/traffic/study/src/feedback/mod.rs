@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use periods::Period;
 use serde_json::json;
+use skims::SkimmedClass;
 use tidewarp::report::Run;
 use tidewarp::{Chain, Folder};
 use tidewarp_assign::Plans;
@@ -17,7 +18,7 @@ use tidewarp_import::{as_id, csv_table};
 use tidewarp_traffic::rules::ClassId;
 use trips::List;
 
-use crate::outputs::{Cell, LastLoading, Zone, omx_numbers, zones};
+use crate::outputs::{Cell, LastLoading, Zone, zones};
 use crate::study::StudyRecord;
 
 const MILE_M: f64 = 1609.344;
@@ -26,7 +27,7 @@ pub struct FeedbackWishes {
     pub periods: Option<PathBuf>,
     /// The names of the skims' classes, each with the study's class that it stands for.
     pub classes: Vec<(String, String)>,
-    pub toll_name: String,
+    pub toll_name: Option<String>,
     pub trips: Option<PathBuf>,
     pub in_km: bool,
 }
@@ -37,8 +38,8 @@ pub struct Feedback {
     plans: Plans,
     zones: Vec<Zone>,
     periods: Vec<Period>,
-    classes: Vec<(String, ClassId)>,
-    toll_name: String,
+    classes: Vec<SkimmedClass>,
+    toll_name: Option<String>,
     list: Option<List>,
     unit_m: f64,
     pub warnings: Vec<String>,
@@ -61,11 +62,24 @@ impl Feedback {
         let plans =
             Plans::read(&Chain::fetched_in(study, &iteration.plans.id)?, 0..loading.roads.intersections);
         let (zones, classes) = (zones(&loading), skims::classes(&loading, &wishes.classes)?);
+        if let Some(name) = wishes.toll_name.as_deref() {
+            let is_free = periods::is_a_name(name) && !["TIME", "DIST"].contains(&name);
+            ensure!(is_free, "--toll-name is `{name}`; expected a name such as BTOLL");
+        }
+        let has_trips = |period: &Period| {
+            (0..loading.roads.intersections)
+                .flat_map(|origin| plans.from(origin))
+                .any(|plan| period.has(plan.time))
+        };
+        let (periods, idle): (Vec<_>, Vec<_>) = periods.into_iter().partition(has_trips);
+        let idle = Vec::from_iter(idle.into_iter().map(|period| period.name)).join(", ");
         ensure!(
-            periods::is_a_name(&wishes.toll_name) && !["TIME", "DIST"].contains(&wishes.toll_name.as_str()),
-            "--toll-name is `{}`; expected a name such as BTOLL",
-            wishes.toll_name
+            idle.is_empty() || !periods.is_empty(),
+            "none of the study's trips leave in {idle}, so it has no skims for that; check the times of --periods"
         );
+        let idle = (!idle.is_empty()).then(|| {
+            format!("None of the study's trips leave in {idle}, so no skims were written for that.")
+        });
         let list =
             wishes.trips.as_deref().map(|path| List::read(path, &loading, &plans, last)).transpose()?;
         Ok(Self {
@@ -77,7 +91,7 @@ impl Feedback {
             toll_name: wishes.toll_name.clone(),
             list,
             unit_m: if wishes.in_km { 1000.0 } else { MILE_M },
-            warnings: record.warnings.clone(),
+            warnings: record.warnings.iter().cloned().chain(idle).collect(),
         })
     }
 
@@ -93,7 +107,8 @@ impl Feedback {
         if !self.periods.is_empty() {
             let (matrices, warnings) = self.write_skims(&draft)?;
             fs::rename(&draft, out.join("skims.omx"))?;
-            let rows = self.zones.iter().map(|zone| as_id(&zone.id)).zip(omx_numbers(&self.zones));
+            let rows =
+                self.skimmed_zones().into_iter().map(|(at, number)| (as_id(&self.zones[at].id), number));
             write("zones.csv", csv_table("zone_id,omx_zone", rows))?;
             let (count, zones, first) = (matrices.len(), self.zones.len(), &matrices[0]);
             lines.push(format!("  skims    {count} matrices of {zones} zones, such as {first}"));

@@ -17,25 +17,50 @@ const ORIGINS_AT_A_TIME: usize = 256;
 /// The time and the distance where there is no way. A demand model cannot compute with a blank.
 const NO_WAY: Figures = [9999.0, 9999.0, 0.0];
 
+/// A name that a demand model has for some skims.
+pub struct SkimmedClass {
+    name: String,
+    class: ClassId,
+    /// For drivers who have chosen to pay: the class of those like them who have not, if there is one.
+    free_twin: Option<Option<ClassId>>,
+}
+
 /// The study's own in capitals, unless some are `asked` for.
-pub fn classes(loading: &LastLoading, asked: &[(String, String)]) -> Result<Vec<(String, ClassId)>> {
-    let own = Vec::from_iter(loading.roads.rules.classes.iter().map(|class| class.name.as_str()));
-    let find = |(name, class): &(String, String)| {
-        let place = own.iter().position(|own| own.eq_ignore_ascii_case(class)).with_context(|| {
-            format!("--classes names `{class}`, and the study's classes are {}", own.join(", "))
-        })?;
-        Ok((name.clone(), place as ClassId))
+pub fn classes(loading: &LastLoading, asked: &[(String, String)]) -> Result<Vec<SkimmedClass>> {
+    let own = Vec::from_iter(loading.roads.rules.classes.iter().map(|class| class.name.to_lowercase()));
+    let find = |class: &str| own.iter().position(|own| *own == class).map(|place| place as ClassId);
+    let skimmed = |name: String, class: ClassId| {
+        let free_twin = own[usize::from(class)].strip_suffix("pay").map(|mode| find(&format!("{mode}free")));
+        SkimmedClass { name, class, free_twin }
     };
-    let in_capitals = |name: &&str| {
+    let in_capitals = |name: &String| {
         let words = name.split(|letter: char| !letter.is_alphanumeric() && letter != '+');
         Vec::from_iter(words.filter(|word| !word.is_empty())).join("_").to_uppercase()
     };
-    let classes: Vec<_> = match asked {
-        [] => own.iter().map(in_capitals).zip(0..).collect(),
-        _ => asked.iter().map(find).collect::<Result<_>>()?,
-    };
+    let mut classes = Vec::new();
+    if asked.is_empty() {
+        classes.extend(own.iter().zip(0..).map(|(name, class)| skimmed(in_capitals(name), class)));
+    }
+    for (name, class) in asked {
+        let mode = class.to_lowercase();
+        if let Some(class) = find(&mode) {
+            classes.push(skimmed(name.clone(), class));
+            continue;
+        }
+        // ActivitySim may split a mode in two, and then has skims for each half. One that nobody chose has no class.
+        let free = find(&format!("{mode}free")).with_context(|| {
+            format!("--classes names `{class}`, and the study's classes are {}", own.join(", "))
+        })?;
+        let paying = find(&format!("{mode}pay")).or_else(|| find("drivealonepay")).unwrap_or(free);
+        classes.push(skimmed(name.clone(), free));
+        classes.push(SkimmedClass {
+            name: format!("{name}TOLL"),
+            class: paying,
+            free_twin: Some(Some(free)),
+        });
+    }
     let mut seen = BTreeSet::new();
-    for (name, _) in &classes {
+    for SkimmedClass { name, .. } in &classes {
         ensure!(
             is_a_name(name) && seen.insert(name),
             "`{name}` cannot name a class's skims; give --classes a name of letters and digits for each, once"
@@ -44,55 +69,77 @@ pub fn classes(loading: &LastLoading, asked: &[(String, String)]) -> Result<Vec<
     Ok(classes)
 }
 
+/// The figures, and then the part of the toll that cannot be avoided and the part that is chosen.
+fn with_kinds_of_toll([time, distance, toll]: Figures, unavoidable: f64) -> [f64; 5] {
+    [time, distance, toll, toll.min(unavoidable), toll - toll.min(unavoidable)]
+}
+
 impl Feedback {
-    /// Gives the names of the matrices, and warnings.
-    pub(super) fn write_skims(&self, path: &Path) -> Result<(Vec<String>, Vec<String>)> {
-        let lookup = self.loading.roads.labels().and_then(|labels| labels.zoning.lookup.as_deref());
-        let omx = OmxFile::create(path, lookup, &omx_numbers(&self.zones))?;
-        let (mut names, mut idle, mut without_a_way) = (Vec::new(), Vec::new(), BTreeSet::new());
+    /// The places of the zones, in the skims' order, with their numbers. Those rise, unless a matrix's lookup gave an order.
+    pub(super) fn skimmed_zones(&self) -> Vec<(usize, i32)> {
+        let mut zones = Vec::from_iter(omx_numbers(&self.zones).into_iter().enumerate());
+        if self.lookup().is_none() {
+            zones.sort_by_key(|&(_, number)| number);
+        }
+        zones
+    }
+
+    fn lookup(&self) -> Option<&str> {
+        self.loading.roads.labels()?.zoning.lookup.as_deref()
+    }
+
+    /// Gives the names of the matrices, and any warning.
+    pub(super) fn write_skims(&self, path: &Path) -> Result<(Vec<String>, Option<String>)> {
+        let (order, numbers): (Vec<_>, Vec<_>) = self.skimmed_zones().into_iter().unzip();
+        let omx = OmxFile::create(path, self.lookup(), &numbers)?;
+        let (mut names, mut without_a_way) = (Vec::new(), BTreeSet::new());
+        let tolls = self.toll_name.as_deref().map_or(vec!["TOLL", "BTOLL", "VTOLL"], |name| vec![name]);
+        let measures = [vec!["TIME", "DIST"], tolls].concat();
         for period in &self.periods {
-            let mut departures = self.departures_in(period);
-            if departures.is_empty() {
-                departures.push(((period.spans[0].start + period.spans[0].end) / 2, 1.0));
-                idle.push(period.name.as_str());
+            let (departures, mut matrices) = (self.departures_in(period), Vec::new());
+            for class in &self.classes {
+                let own =
+                    Vec::from_iter(measures.iter().map(|it| format!("{}_{it}__{}", class.name, period.name)));
+                matrices.push(own.iter().map(|name| omx.add(name)).collect::<Result<Vec<_>>>()?);
+                names.extend(own);
             }
-            let mut alike = BTreeMap::<ClassId, Vec<Matrix>>::new();
-            for (name, class) in &self.classes {
-                for measure in ["TIME", "DIST", &self.toll_name] {
-                    let name = format!("{name}_{measure}__{}", period.name);
-                    alike.entry(self.routed_as(*class)).or_default().push(omx.add(&name)?);
-                    names.push(name);
+            for (places, first) in order.chunks(ORIGINS_AT_A_TIME).zip((0..).step_by(ORIGINS_AT_A_TIME)) {
+                let origins = Vec::from_iter(places.iter().map(|&at| self.zones[at].clone()));
+                let needed =
+                    self.classes.iter().flat_map(|it| [Some(it.class), it.free_twin.flatten()]).flatten();
+                let rows = BTreeSet::from_iter(needed.map(|class| self.routed_as(class)))
+                    .into_iter()
+                    .map(|class| Ok((class, self.mean_rows(&origins, class, &departures)?)))
+                    .collect::<Result<BTreeMap<_, _>>>()?;
+                for (row, &from) in rows.values().flat_map(|rows| rows.iter().zip(places)) {
+                    without_a_way.extend((0..row.len()).filter(|&to| row[to].is_none()).map(|to| (from, to)));
                 }
-            }
-            for (class, matrices) in alike {
-                for (origins, first) in
-                    self.zones.chunks(ORIGINS_AT_A_TIME).zip((0..).step_by(ORIGINS_AT_A_TIME))
-                {
-                    let rows = self.mean_rows(origins, class, &departures)?;
-                    let pack = |row: &Vec<Option<Figures>>| {
-                        let of = |at: usize| {
-                            Matrix::pack_row(row.iter().map(|it| it.unwrap_or(NO_WAY)[at] as f32))
+                for (SkimmedClass { class, free_twin, .. }, matrices) in self.classes.iter().zip(&matrices) {
+                    let pack = |row: usize| {
+                        let figures =
+                            |class, to: usize| rows[&self.routed_as(class)][row][to].unwrap_or(NO_WAY);
+                        let unavoidable = |to| {
+                            free_twin.map_or(f64::MAX, |twin| twin.map_or(0.0, |twin| figures(twin, to)[2]))
                         };
-                        Ok([of(0)?, of(1)?, of(2)?])
+                        let cells =
+                            order.iter().map(|&to| with_kinds_of_toll(figures(*class, to), unavoidable(to)));
+                        let cells = Vec::from_iter(cells);
+                        (0..measures.len())
+                            .map(|at| Matrix::pack_row(cells.iter().map(|it| it[at] as f32)))
+                            .collect()
                     };
-                    let packed = rows.par_iter().map(pack).collect::<Result<Vec<_>>>()?;
-                    for ((row, packed), number) in rows.iter().zip(packed).zip(first..) {
-                        without_a_way
-                            .extend((0..row.len()).filter(|&to| row[to].is_none()).map(|to| (number, to)));
-                        for (matrix, packed) in matrices.iter().zip(packed.iter().cycle()) {
-                            matrix.write_row(number as u64, packed)?;
-                        }
+                    let packed =
+                        (0..places.len()).into_par_iter().map(pack).collect::<Result<Vec<Vec<_>>>>()?;
+                    for (packed, number) in packed.iter().zip(first..) {
+                        matrices
+                            .iter()
+                            .zip(packed)
+                            .try_for_each(|(matrix, row)| matrix.write_row(number, row))?;
                     }
                 }
             }
         }
         omx.close()?;
-        let idle = (!idle.is_empty()).then(|| {
-            format!(
-                "None of the study's trips leave in {}, so those skims lack the traffic of their period.",
-                idle.join(", ")
-            )
-        });
         let cut_off = without_a_way.first().map(|&(from, to): &(usize, usize)| {
             let [from, to] = [from, to].map(|zone| &self.zones[zone].id);
             format!(
@@ -101,7 +148,7 @@ impl Feedback {
                 NO_WAY[0]
             )
         });
-        Ok((names, idle.into_iter().chain(cut_off).collect()))
+        Ok((names, cut_off))
     }
 
     /// For each quarter of an hour in which trips leave: their mean moment, and their number.

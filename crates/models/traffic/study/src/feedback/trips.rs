@@ -150,7 +150,13 @@ fn vehicles(loading: &LastLoading, plans: &Plans, Run { folder, spec, .. }: &Run
             let [from, to] = zones.of(trip as u32, [origin, destination as u32]);
             let toll = tolled.get(&(trip as u32)).map_or(0.0, |plan| {
                 let start = Start { caution_ms: 0, ..Start::new(origin, class, depart) };
-                let reach = loading.router.reach(start, loading.router.graph.follow(origin, plan, plans));
+                let mut left_m = if finished == 1 { f64::MAX } else { metres as f64 };
+                let driven = loading.router.graph.follow(origin, plan, plans).take_while(|&arc| {
+                    let length_m = f64::from(loading.link(arc).length_m);
+                    left_m -= length_m;
+                    left_m > -length_m / 2.0
+                });
+                let reach = loading.router.reach(start, driven);
                 reach.map_or(f64::NAN, |reach| loading.toll(reach, class))
             });
             let errand = ([from?, to?], class);

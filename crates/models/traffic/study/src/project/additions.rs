@@ -86,7 +86,8 @@ pub fn link(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
     }
     let directions = if table.get("two_way").or(false).flag()? { 2 } else { 1 };
     let each = [[from, to], [to, from]].into_iter().take(directions);
-    let parts = each.flat_map(|ends| parts(editor, (&id, ends), lanes, capacity).into_iter().map(move |it| (ends, it)));
+    let parts = each
+        .flat_map(|ends| parts(editor, (&id, ends), lanes, capacity).into_iter().map(move |it| (ends, it)));
     for ([from, to], Part { lanes, headway_ms, of }) in Vec::from_iter(parts) {
         let after = |number: &dyn Fn(&Link) -> Option<u32>| {
             editor.links.iter().filter_map(number).max().map_or(0, |last| last + 1)
@@ -129,17 +130,31 @@ struct Part {
 }
 
 /// A piece of a road is like that road, but for what its table states.
-fn parts(editor: &Editor, (id, ends): (&str, [LpId; 2]), lanes: Option<f64>, capacity: Option<f64>) -> Vec<Part> {
+fn parts(
+    editor: &Editor,
+    (id, ends): (&str, [LpId; 2]),
+    lanes: Option<f64>,
+    capacity: Option<f64>,
+) -> Vec<Part> {
     let Some(Split { parts, .. }) = editor.splits.iter().find(|split| split.has(id, ends)) else {
         let lanes = lanes.unwrap_or(1.0);
-        return vec![Part { lanes, headway_ms: editor.headway_ms(capacity.unwrap_or(lanes * LANE_CAPACITY)), of: None }];
+        return vec![Part {
+            lanes,
+            headway_ms: editor.headway_ms(capacity.unwrap_or(lanes * LANE_CAPACITY)),
+            of: None,
+        }];
     };
-    let lanes_of = |road: &Link| lanes.map_or(road.lanes.into(), |lanes| editor.part_of_lanes(lanes, road, parts));
+    let lanes_of =
+        |road: &Link| lanes.map_or(road.lanes.into(), |lanes| editor.part_of_lanes(lanes, road, parts));
     let flow = |road: &Link| lanes_of(road) / f64::from(road.lanes) / f64::from(road.headway_ms);
     let whole: f64 = parts.iter().map(flow).sum();
     let part = |road: &Link| {
         let stated = capacity.map(|capacity| editor.headway_ms(capacity * flow(road) / whole));
-        Part { lanes: lanes_of(road), headway_ms: stated.unwrap_or(whole_ms(1.0 / flow(road))), of: Some(*road) }
+        Part {
+            lanes: lanes_of(road),
+            headway_ms: stated.unwrap_or(whole_ms(1.0 / flow(road))),
+            of: Some(*road),
+        }
     };
     parts.iter().map(part).collect()
 }

@@ -139,9 +139,19 @@ impl Project {
         additions::refuse_lone_nodes(&editor, &root.get("node").list()?)?;
         opened_turns::light(&mut editor).map_err(|problem| root.error(problem))?;
         toll_roads::charge_after_repriced(&mut editor);
-        let guess = weigh_tolls(editor.rules(), currency.as_deref())
+        // A generated city's tolls are in the unit of its value of time.
+        let currency = currency.as_deref().or((!roads.is_imported()).then_some("USD"));
+        let before = weigh_tolls(&roads.rules, currency);
+        let guess = weigh_tolls(editor.rules(), currency)
+            .or_else(|doubt| {
+                if before.is_err() && editor.rules().tolls == roads.rules.tolls {
+                    Ok(None)
+                } else {
+                    Err(doubt)
+                }
+            })
             .map_err(|(problem, fix)| root.error(format!("{problem}; {fix}")))?
-            .filter(|guess| Ok(Some(guess)) != weigh_tolls(&roads.rules, None).as_ref().map(Option::as_ref));
+            .filter(|guess| Ok(Some(guess)) != before.as_ref().map(Option::as_ref));
         let guess = guess.map(|guess| format!("The project's tolls rest on a guess: {guess}."));
         let doubts = guess
             .into_iter()

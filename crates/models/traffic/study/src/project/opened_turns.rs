@@ -11,7 +11,8 @@ use super::editor::Editor;
 /// Gives them the greens of their approach's main lane group.
 pub fn light(editor: &mut Editor) -> Result<(), String> {
     let [before, after] = [editor.first_rules(), editor.rules()].map(|rules| Rulebook::new(rules.clone()));
-    let added = editor.changes.iter().filter(|(id, it)| it.added_as.is_some() && !editor.pieces.contains_key(id));
+    let added =
+        editor.changes.iter().filter(|(id, it)| it.added_as.is_some() && !editor.pieces.contains_key(id));
     let added = BTreeSet::from_iter(added.map(|(&id, _)| id));
     for node in BTreeSet::from_iter(editor.changes.values().flat_map(|change| [change.from, change.to])) {
         let approaches = Vec::from_iter(editor.links.iter().copied().filter(|link| link.to == node));

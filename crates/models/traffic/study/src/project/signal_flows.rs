@@ -14,7 +14,11 @@ use super::links::edit_links;
 pub fn follow(editor: &mut Editor, root: &Setting) -> Result<(), ScenarioError> {
     let mut signals = Vec::new();
     for table in root.get("signal").list()? {
-        signals.push((editor.node(&table.get("node"))?, hours(&table)?, !table.get("remove").or(false).flag()?));
+        signals.push((
+            editor.node(&table.get("node"))?,
+            hours(&table)?,
+            !table.get("remove").or(false).flag()?,
+        ));
     }
     let is_touched = |id, to| editor.pieces.contains_key(&id) || signals.iter().any(|it| it.0 == to);
     let links = Vec::from_iter(editor.links.iter().copied().filter(|link| is_touched(link.id, link.to)));
@@ -31,7 +35,8 @@ pub fn follow(editor: &mut Editor, root: &Setting) -> Result<(), ScenarioError> 
         };
         let edges = own.clone().map(|it| it.1).chain([Hours::ALWAYS]).flat_map(|it| [it.from, it.to]);
         let edges = Vec::from_iter(BTreeSet::from_iter(edges));
-        let spells = Vec::from_iter(edges.windows(2).map(|it| (Hours { from: it[0], to: it[1] }, is_lit(it[0]))));
+        let spells =
+            Vec::from_iter(edges.windows(2).map(|it| (Hours { from: it[0], to: it[1] }, is_lit(it[0]))));
         for alike in spells.chunk_by(|one, next| one.1 == next.1).filter(|alike| alike[0].1 != was_lit) {
             let hours = Hours { from: alike[0].0.from, to: alike[alike.len() - 1].0.to };
             let factor = if was_lit { 1.0 / share } else { share };

@@ -47,10 +47,14 @@ impl Split {
 
 /// Looks ahead, so that pieces can be added with their road's lanes. A faulty table is refused when its turn comes.
 pub fn find(editor: &mut Editor, root: &Setting) -> Result<(), ScenarioError> {
-    let mut added = Vec::from_iter(root.get("add").list()?.iter().filter_map(|it| directions(editor, it)).flatten());
+    let mut added =
+        Vec::from_iter(root.get("add").list()?.iter().filter_map(|it| directions(editor, it)).flatten());
     let mut closed = Vec::new();
     for table in root.get("close").list()? {
-        if !added.is_empty() && hours(&table) == Ok(Hours::ALWAYS) && table.get("lift").or(false).flag() == Ok(false) {
+        if !added.is_empty()
+            && hours(&table) == Ok(Hours::ALWAYS)
+            && table.get("lift").or(false).flag() == Ok(false)
+        {
             closed.extend(editor.links_of(&table).unwrap_or_default());
         }
     }
@@ -67,7 +71,8 @@ pub fn find(editor: &mut Editor, root: &Setting) -> Result<(), ScenarioError> {
         });
         let Some((miss, place, pieces)) = ways.min_by(|one, other| one.0.total_cmp(&other.0)) else { break };
         let parts = roads.remove(place).to_vec();
-        let names = Vec::from_iter(BTreeSet::from_iter(pieces.iter().map(|it| format!("`{}`", it.id)))).join(", ");
+        let names =
+            Vec::from_iter(BTreeSet::from_iter(pieces.iter().map(|it| format!("`{}`", it.id)))).join(", ");
         let (id, percent) = (editor.link_id(&parts[0]), 100.0 * miss);
         if miss > LENGTH_TOLERANCE {
             let is_ruled = |link: &Link| link.signal.is_some() || bear_on(editor.rules(), link.id);
@@ -180,12 +185,14 @@ fn copies(rules: &Rules, road: u32, pieces: &[u32]) -> Rules {
         };
         new.bans.extend(runs.into_iter().map(|links| Ban { links, ..*ban }));
     }
-    new.penalties.extend(rules.penalties.iter().filter_map(|it| Some(Penalty { links: turn(&it.links)?, ..*it })));
+    new.penalties
+        .extend(rules.penalties.iter().filter_map(|it| Some(Penalty { links: turn(&it.links)?, ..*it })));
     // Whoever drives any of the road pays once.
     for toll in rules.tolls.iter().filter(|toll| toll.link == road) {
         let paid_turns = toll.paid_turns.iter().filter_map(turn).collect();
         new.tolls.push(Toll { link: pieces[0], paid_turns, ..*toll });
-        let later = pieces.windows(2).map(|it| Toll { link: it[1], paid_turns: vec![[it[0], it[1]]], ..*toll });
+        let later =
+            pieces.windows(2).map(|it| Toll { link: it[1], paid_turns: vec![[it[0], it[1]]], ..*toll });
         new.tolls.extend(later);
     }
     for variation in rules.variations.iter().filter(|it| it.link == road) {
@@ -215,7 +222,8 @@ fn relight(editor: &mut Editor, road: &Link, pieces: &[u32]) {
     let movements = editor.rules().signal_plans.iter().flat_map(|plan| &plan.movements);
     for from in BTreeSet::from_iter(movements.filter(|it| it.links[1] == road.id).map(|it| it.links[0])) {
         let approach = editor.link(from);
-        let movements = editor.rules_of(&approach).signal_plans.iter_mut().flat_map(|plan| &mut plan.movements);
+        let movements =
+            editor.rules_of(&approach).signal_plans.iter_mut().flat_map(|plan| &mut plan.movements);
         movements.filter(|it| it.links == [from, road.id]).for_each(|it| it.links[1] = first);
         // A turn that is neither lit nor banned would be given lanes of its own.
         let ban = Ban { links: vec![from, road.id], classes: Classes::ALL, hours: Hours::ALWAYS };

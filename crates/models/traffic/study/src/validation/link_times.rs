@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tidewarp::Time;
+use tidewarp::{EarlierRun, Time};
 use tidewarp_report::Roads;
-use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{ClassId, Rulebook, VehicleKind};
+use tidewarp_traffic::{Link, turn_tables};
 
 pub struct LinkTimes<'a> {
     pub roads: &'a Roads,
@@ -14,6 +14,8 @@ pub struct LinkTimes<'a> {
     class: ClassId,
     /// For each link of a journey, by the end of each bin, the mean time of the vehicles that left in it.
     means_ms: HashMap<u32, BTreeMap<Time, u64>>,
+    /// The same for a turn whose link has several lane groups: the sum of the times in its own, and their number.
+    sums_by_turn: HashMap<[u32; 2], BTreeMap<Time, [u64; 2]>>,
 }
 
 /// Moments of entering a link, rising, each with the time that it then took.
@@ -27,7 +29,49 @@ impl<'a> LinkTimes<'a> {
             rulebook: Rulebook::new(roads.rules.clone()),
             class: class.unwrap_or(0) as ClassId,
             means_ms: links.map(|link| (link.id, BTreeMap::new())).collect(),
+            sums_by_turn: HashMap::new(),
         }
+    }
+
+    /// Whether a link's turns may wait in different queues.
+    pub fn is_split(&self, link: &Link) -> bool {
+        let spells = self.rulebook.changes_at_end(link.id).filter(|time| self.roads.span.contains(time));
+        let onward = || self.roads.onward(link);
+        self.rulebook.has_plan(link.id)
+            && spells.chain([self.roads.span.start]).any(|time| {
+                self.rulebook.lane_groups_at(link.id, link.lanes.into(), &onward(), time).len() > 1
+            })
+    }
+
+    /// Times each of these turns by the vehicles that queued in its lane group.
+    pub fn add_turns(&mut self, loading: &EarlierRun, turns: &[[Link; 2]]) {
+        let ([_, crossings, lane_groups], class) = (turn_tables(), u64::from(self.class));
+        // By the start of a link and its exit there: each of its turns, with its group from each moment on.
+        let mut groups = HashMap::<[u64; 2], Vec<([Link; 2], BTreeMap<Time, u64>)>>::new();
+        for &turn @ [link, _] in turns {
+            let own = groups.entry([link.from.into(), link.exit.into()]).or_default();
+            own.extend(own.iter().all(|it| it.0[1].id != turn[1].id).then(|| (turn, BTreeMap::new())));
+        }
+        loading.read(&lane_groups, EarlierRun::ALL_ROWS, |row| {
+            let &[_, _, from, from_exit, exit, of, group, since, _] = row else { unreachable!() };
+            let own = groups.get_mut(&[from, from_exit]).into_iter().flatten();
+            own.filter(|it| u64::from(it.0[1].exit) == exit && of == class)
+                .for_each(|it| _ = it.1.insert(since, group));
+        });
+        for ([link, next], _) in groups.values().flatten().filter(|it| !it.1.is_empty()) {
+            self.sums_by_turn.insert([link.id, next.id], BTreeMap::new());
+        }
+        loading.read(&crossings, EarlierRun::ALL_ROWS, |row| {
+            let &[_, _, from, from_exit, group, _, _, arrived, left] = row else { unreachable!() };
+            for ([link, next], spells) in groups.get(&[from, from_exit]).into_iter().flatten() {
+                if spells.range(..=arrived).next_back().is_some_and(|(_, &own)| own == group) {
+                    let driven_ms = self.rulebook.of(link.id).driven_ms(link.free_flow_ms, arrived);
+                    let bins = self.sums_by_turn.entry([link.id, next.id]).or_default();
+                    let [sum, vehicles] = bins.entry(self.roads.end_of_bin(left)).or_default();
+                    (*sum, *vehicles) = (*sum + u64::from(driven_ms) + left - arrived, *vehicles + 1);
+                }
+            }
+        });
     }
 
     /// A row of `link_stats`.
@@ -53,9 +97,12 @@ impl<'a> LinkTimes<'a> {
         for bin in (0..(span.end - span.start).div_ceil(*bin_ms)).rev() {
             let start = span.start + bin * bin_ms;
             let end = span.end.min(start + bin_ms);
-            let mean_ms = self.means_ms[&link.id].range(start + 1..=start + bin_ms).next();
+            let mean_ms = match next.and_then(|next| self.sums_by_turn.get(&[link.id, next.id])) {
+                Some(sums) => sums.get(&(start + bin_ms)).map(|[sum, vehicles]| sum / vehicles),
+                None => self.means_ms[&link.id].range(start + 1..=start + bin_ms).next().map(|(_, &ms)| ms),
+            };
             let middle = start.midpoint(end);
-            let travel_ms = mean_ms.map_or_else(|| self.empty_ms(link, next, middle), |(_, &ms)| ms) as f64;
+            let travel_ms = mean_ms.unwrap_or_else(|| self.empty_ms(link, next, middle)) as f64;
             let entered = middle as f64 - travel_ms;
             marks.extend(marks.last().is_none_or(|later| entered < later[0]).then_some([entered, travel_ms]));
         }

@@ -7,17 +7,17 @@ mod link_times;
 mod outputs;
 mod page;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use criteria::Criterion;
 use flows::Flows;
 pub use journeys::JourneysFile;
-use journeys::{JourneyTime, Journeys};
+use journeys::{Journey, JourneyTime, Journeys};
 use link_times::LinkTimes;
 pub(crate) use page::{base_map, line};
 use tidewarp::report::Run;
 use tidewarp::{Chain, Exit, Folder, Scenario, note};
 use tidewarp_report::Roads;
-use tidewarp_traffic::link_stats_table;
+use tidewarp_traffic::{link_stats_table, turn_tables};
 
 use crate::counts::{Counts, CountsFile, Volumes};
 use crate::names::roads_of;
@@ -101,7 +101,7 @@ impl Validation {
             }
             Err(doubt) => return Err(Exit::BadInput.mark()(doubt)),
         };
-        let mut validation = Self::of(&observed, study, last)?;
+        let mut validation = Self::of(&observed, (folder, study), last)?;
         if let Some(doubt) = doubt {
             note(format_args!("warning: {doubt}"));
             validation.warnings.push(doubt.into());
@@ -114,7 +114,7 @@ impl Validation {
     }
 
     /// `last` is the study's last loading.
-    pub fn of(observed: &Observed, study: &StudyRecord, last: &Run) -> Result<Self> {
+    pub fn of(observed: &Observed, (folder, study): (&Folder, &StudyRecord), last: &Run) -> Result<Self> {
         let (roads, table) = (roads_of(&last.scenario)?, link_stats_table());
         let journeys = observed.journeys.as_ref().map_or(&[][..], |journeys| &journeys.all);
         let mut volumes = observed.counts.as_ref().map(Volumes::new);
@@ -126,17 +126,40 @@ impl Validation {
                 times.add(row);
             }
         }
+        let unturned = time_turns(&mut times, journeys, folder, study).err().map(|lack| {
+            format!("journeys take a signal's mean wait over all its turns, since the study lacks the waits of each: {lack:#}")
+        });
         let flows = match observed.counts.as_ref().zip(volumes) {
             Some((counts, volumes)) => Flows::of(counts, &volumes.by_count(), &roads)?,
             None => Flows::default(),
         };
         let journeys = Vec::from_iter(journeys.iter().map(|journey| journey.drive(&times)));
         let of_files = observed.notes().filter_map(|note| note.strip_prefix("warning: ")).map(String::from);
-        let warnings =
-            of_files.chain(flows.warnings.clone()).chain(journeys::unused_links(&journeys)).collect();
+        let warnings = of_files
+            .chain(flows.warnings.clone())
+            .chain(journeys::unused_links(&journeys))
+            .chain(unturned)
+            .collect();
         let criteria = criteria::judge(&flows, &journeys, study.gap);
         Ok(Self { roads, flows, journeys, criteria, warnings })
     }
+}
+
+fn time_turns(
+    times: &mut LinkTimes,
+    journeys: &[Journey],
+    folder: &Folder,
+    study: &StudyRecord,
+) -> Result<()> {
+    let turns =
+        journeys.iter().flat_map(|journey| journey.steps.windows(2)).map(|steps| [steps[0].0, steps[1].0]);
+    let turns = Vec::from_iter(turns.filter(|[link, _]| times.is_split(link)));
+    if let Some(last) = study.history.last().filter(|_| !turns.is_empty()) {
+        let loading = Chain::fetched_in(folder, &last.loading.id)?;
+        ensure!(turn_tables().iter().all(|table| loading.has(table)), "an earlier release made it");
+        times.add_turns(&loading, &turns);
+    }
+    Ok(())
 }
 
 /// As a share of what was observed, unless that is nothing.

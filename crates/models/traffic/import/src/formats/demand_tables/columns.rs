@@ -12,7 +12,7 @@ use crate::notes::{Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::{Located, Result};
-use crate::reading::{Reading, Role, names};
+use crate::reading::{Reading, Role, lists, names, words_of};
 
 /// In bytes, as it is shown.
 const LONGEST_TITLE: usize = 120;
@@ -43,6 +43,12 @@ pub struct Says {
     pub modes: Vec<String>,
     /// Those of `--occupancies` that were used.
     pub occupied: Vec<String>,
+    /// Those of ActivitySim's modes; and as `--occupancies` would state them, those that nothing stated.
+    pub occupancies: Vec<(String, f64)>,
+    pub usual_occupancies: Vec<String>,
+    pub has_micro_zones: bool,
+    /// Whether a vehicle may join other places than the `origin` and `destination` of its row.
+    pub moves_trips: bool,
     /// See [`Survey::multipliers`].
     pub multipliers: Option<[bool; 2]>,
     pub repeated_pairs: Option<usize>,
@@ -60,6 +66,7 @@ pub fn read(
     if file.path.is_file() && !table.headings().any(|it| names("destination").contains(&it)) {
         refuse_other_formats(file)?;
     }
+    table.join_upper_headings();
     check_title(&table, file, options, notes)?;
     let reading = Reading::of_columns(&mut table, &file.statement, &KEYS, "")?;
     let has_a_volume = table.headings().any(|it| it != "total" && names("volume").contains(&it));
@@ -81,9 +88,12 @@ pub fn read(
     let guesses = survey.check_sums(&mut says)?;
     let mut reading = survey.reading();
     if survey.lists_trips && survey.has_single_trips() {
-        others.doubt_weights(&mut reading, &table);
+        others.doubt_weights(&mut reading, &table, true);
         survey.doubt_counts(&mut reading, &mut table, &others);
+    } else if !survey.is_weighted() && file.column.is_none() {
+        others.doubt_weights(&mut reading, &table, false);
     }
+    doubt_persons_in_title(&mut reading, &table, &says, file);
     survey.refuse_repeated_ids(&table)?;
     doubt_car_units(&mut reading, &table, file, &says, notes);
     others.doubt_parties(&mut reading, &table);
@@ -108,7 +118,15 @@ pub fn read(
              (state their roles in demand.toml)"
         ));
     }
+    if !says.usual_occupancies.is_empty() {
+        says.usual_occupancies.sort();
+        notes.guess(format!(
+            "the vehicles of {name} hold as many persons as in ActivitySim's own examples (--occupancies {})",
+            says.usual_occupancies.join(",")
+        ));
+    }
     says.multipliers = survey.multipliers();
+    (says.has_micro_zones, says.moves_trips) = (survey.has_micro_zones(), survey.moves_trips());
     survey.load(&table, has_twins, &mut says, trips, notes)?;
     Ok(Says { reading: Some(reading), ..says })
 }
@@ -125,6 +143,29 @@ fn check_title(table: &Table, file: &DemandFile, options: &Options, notes: &mut 
         notes.remark(format!("the title of {} is passed over: {start}", file_name(&file.path)));
     }
     Ok(())
+}
+
+/// Where no modes say who drives, a title may be all that tells persons from vehicles.
+fn doubt_persons_in_title(reading: &mut Reading, table: &Table, says: &Says, file: &DemandFile) {
+    let words = words_of(table.title());
+    let has = |any: &[&str]| words.iter().any(|word| any.iter().any(|start| word.starts_with(start)));
+    let is_of_persons = has(&["persons", "people", "pax"]) || words.iter().any(|word| word == "person");
+    if !is_of_persons || has(&["veh", "driver", "contact"]) || says.class || file.scale.is_some() {
+        return;
+    }
+    for (at, entry) in
+        reading.columns.iter_mut().enumerate().filter(|(_, it)| !it.is_stated && it.doubt.is_none())
+    {
+        if let Role::Vehicles(vehicles) = &mut entry.role
+            && !lists("count of vehicles", table.heading(Some(at)))
+        {
+            vehicles.persons_per_vehicle = Some(1.0);
+            entry.doubt = Some(format!(
+                "by the title, `{}` counts persons, and nothing says how many make a vehicle",
+                entry.name
+            ));
+        }
+    }
 }
 
 /// Passenger car units are vehicles only if they are of cars.

@@ -25,6 +25,10 @@ const MOST_MINUTES: f64 = 2880.0;
 /// A day has so many quarters of an hour.
 const MOST_PERIODS: f64 = 96.0;
 
+/// Those of a day and its night.
+const MOST_HOURS: f64 = 28.0;
+const EVENING_HOUR: f64 = 17.0;
+
 const DAYS_OR_HOURS: &str = "write times such as 07:30, or give --depart-unit hours or days";
 
 /// The vehicles of a row that gives a moment leave so far apart, at about half of what a lane passes, within a limit.
@@ -67,6 +71,8 @@ pub struct Departures<'a> {
     largest_volume: f64,
     /// The largest end that is a plain number, in no stated unit.
     largest_end: Cell<Option<f64>>,
+    /// For a model that numbers its periods: the last that it is known to have, apart from these rows.
+    last_period: Option<f64>,
 }
 
 impl<'a> Departures<'a> {
@@ -114,6 +120,7 @@ impl<'a> Departures<'a> {
             times,
             largest_volume,
             largest_end: Cell::default(),
+            last_period: None,
         }
     }
 
@@ -127,6 +134,22 @@ impl<'a> Departures<'a> {
 
     pub fn expect_single_trips(&mut self) {
         self.may_be_durations = false;
+    }
+
+    pub fn lack_a_unit(&self) -> bool {
+        self.unit.is_none() && self.options.depart_periods.is_none()
+    }
+
+    pub fn expect_numbered_periods(&mut self, last: Option<f64>) {
+        self.last_period = Some(last.unwrap_or(0.0));
+    }
+
+    /// A whole day ends with the evening's hours, or else with a half-hour of over 28. A part of one may be either.
+    /// One or two numbers are taken for the hours of a peak, as a guess.
+    fn may_be_half_hours(&self, largest: f64) -> bool {
+        let Some(last) = self.last_period.map(|last| last.max(largest)) else { return false };
+        let is_part_of_a_day = last < EVENING_HOUR && self.numbers().count() > 2;
+        (last > MOST_HOURS || is_part_of_a_day) && self.numbers().all(|(it, _)| it.fract() == 0.0)
     }
 
     pub fn clock(&self) -> Clock {
@@ -381,7 +404,13 @@ impl<'a> Departures<'a> {
                 );
                 return Err(place.error(problem, DAYS_OR_HOURS));
             }
-            ..=28.0 => (DepartUnit::Hours, "hours"),
+            ..=MOST_HOURS if self.may_be_half_hours(largest) => {
+                return Err(place.error(
+                    format!("`{}` is at most {largest}, and may number hours or shorter periods", self.heading),
+                    "give the first period's times, as in --depart-periods 03:00-03:30; or else --depart-unit hours",
+                ));
+            }
+            ..=MOST_HOURS => (DepartUnit::Hours, "hours"),
             MOST_MINUTES.. => (DepartUnit::Seconds, "seconds"),
             _ => {
                 let problem =
@@ -421,7 +450,16 @@ impl<'a> Departures<'a> {
         let moments =
             || periods.iter().filter(|period| period.length == 0).map(|period| Time::from(period.start));
         let fits = |step: &Time| moments().all(|time| time.is_multiple_of(*step));
-        match [60, 30, 20, 15, 10, 5].map(|minutes| minutes * MINUTE).into_iter().find(fits) {
+        // Two hours may be those of the peaks, but three or more at short, even steps divide the day.
+        let starts = Vec::from_iter(BTreeSet::from_iter(moments()));
+        let divides_the_day = |step: &Time| {
+            starts.len() > 2
+                && self.largest_volume > 1.0
+                && starts.windows(2).all(|pair| pair[1] - pair[0] == *step)
+        };
+        let long =
+            [2 * HOUR, 3 * HOUR].into_iter().find(divides_the_day).filter(|_| !self.heading.contains("hour"));
+        match long.or([60, 30, 20, 15, 10, 5].map(|minutes| minutes * MINUTE).into_iter().find(fits)) {
             Some(HOUR) if unit == DepartUnit::Hours => HOUR,
             Some(step) if self.largest_volume > 1.0 && moments().next().is_some() => {
                 notes.guess(format!(

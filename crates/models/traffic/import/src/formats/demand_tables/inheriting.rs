@@ -51,11 +51,21 @@ pub fn check_rows(file: &DemandFile, says: &Says) -> Result<()> {
         Some(([_, had], [_, has])) if had != has => {
             Some("either it or the trips that it is set against lack the tours' number_of_participants")
         }
+        Some(_) if file.has_micro_zones == Some(!says.has_micro_zones) => {
+            Some("either it or the trips that it is set against lack the TAZ of each micro-zone")
+        }
+        Some(_)
+            if file.has_micro_zones.is_none() && (says.moves_trips || !says.usual_occupancies.is_empty()) =>
+        {
+            return Err(Place::whole(&file.path).error(
+                "an earlier release imported the study's trips, and gave such a list other zones or occupancies",
+                "import them again, and make a new study",
+            ));
+        }
         _ => None,
     };
     if let Some(problem) = problem {
-        let fix =
-            "give both lists the same tables of households and tours beside them, under ActivitySim's names";
+        let fix = "give both lists the same tables of households, tours and land use beside them, under ActivitySim's names";
         return Err(Place::whole(&file.path).error(problem, fix));
     }
     match file.needs_own {
@@ -154,6 +164,7 @@ impl DemandFile {
         }
 
         file.multipliers = shared(others, |it| it.multipliers).flatten();
+        file.has_micro_zones = others.iter().find_map(|it| it.has_micro_zones);
 
         // These are the same for all the tables of one import.
         file.may_have_gaps |= others[0].may_have_gaps;

@@ -4,6 +4,8 @@ use super::DemandFile;
 use crate::formats::modes::Modes;
 use crate::reading::{Entry, Meaning, Name, Role, lists, words_of};
 
+const POOL_OF_THREE_OR_MORE: f64 = 3.33;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Subject {
     /// How persons travel.
@@ -80,6 +82,7 @@ pub fn settle(
             Subject::Class => Some(sure != Some(NoTraffic)),
             _ if sure.is_some() => Some(!matches!(sure, Some(NoTraffic | Buses))),
             _ if modes.defines(label) => modes.is_driven(label),
+            _ if leads_to_transit(label, name) => Some(false),
             // Whatever else a row says of its trucks, they are driven.
             _ => (name.likely_meaning() == Some(Trucks) && !name.has("persons")).then_some(true),
         });
@@ -107,30 +110,52 @@ pub fn settle(
             settle_riders(entry, name, &names);
         }
     }
-    if is_of_modes {
-        share_cars(entries, &names, counted, modes);
+    if subject != Subject::ClassOfDriven {
+        share_cars(&mut Vec::from_iter(entries.iter_mut().zip(&names)), counted, is_of_modes, modes);
+    }
+}
+
+/// Such as `WALK_AB` or `KNR_ALLTRN`.
+fn leads_to_transit(label: &str, name: &Name) -> bool {
+    let is_coded = label.split_once('_').is_some_and(|(way, _)| lists("ways to transit", way));
+    is_coded && !name.has("joiners") && name.likely_meaning() == Some(Meaning::NoTraffic)
+}
+
+/// The persons in a vehicle by ActivitySim's own examples, for a mode whose name does not tell.
+pub fn usual_occupancy(entry: &Entry) -> Option<f64> {
+    match words_of(&entry.name).concat().as_str() {
+        "taxi" | "tncsingle" => Some(2.0),
+        "tncshared" => Some(POOL_OF_THREE_OR_MORE),
+        _ => (entry.role.vehicles()?.persons_per_vehicle == Some(3.0)).then_some(POOL_OF_THREE_OR_MORE),
     }
 }
 
 /// Where the figures are persons, those of a car pool make one car together, unless its riders have rows of their own.
-fn share_cars(entries: &mut [Entry], names: &[Name], counted: Counted, modes: &Modes) {
-    let has = |list| names.iter().any(|name| name.has(list));
-    let has_no_traffic = names.iter().any(|name| name.meaning() == Some(Meaning::NoTraffic));
+/// Outside a column of modes, even ActivitySim's names may be those of its matrices, which count cars.
+pub fn share_cars(entries: &mut [(&mut Entry, &Name)], counted: Counted, is_of_modes: bool, modes: &Modes) {
+    let has = |list| entries.iter().any(|(_, name)| name.has(list));
+    let has_no_traffic = entries.iter().any(|(_, name)| name.meaning() == Some(Meaning::NoTraffic));
     let is_sure = match counted {
         Counted::Vehicles => return,
         _ if has("riders") => return,
         Counted::Persons => true,
-        _ if has("shared by persons") => true,
+        _ if has("shared by persons") => is_of_modes,
         Counted::PerhapsPersons => false,
         // Nobody walks in a table of vehicles.
         Counted::Unknown if has_no_traffic => false,
         Counted::Unknown => return,
     };
-    for (entry, name) in entries.iter_mut().zip(names).filter(|(entry, _)| !entry.is_stated) {
+    for (entry, name) in entries.iter_mut().filter(|(entry, _)| !entry.is_stated) {
         let is_a_pool = matches!(name.likely_meaning(), Some(Meaning::Pools(_))) && !name.has("drivers");
-        let persons = modes.class(&entry.name).ok().map(|class| class.occupancy);
+        let class = entry
+            .role
+            .vehicles()
+            .and_then(|it| it.class.as_ref())
+            .filter(|_| !is_of_modes)
+            .unwrap_or(&entry.name);
+        let persons = modes.class(class).ok().map(|class| class.occupancy);
         // Settings that define a mode list its vehicles.
-        let is_open = is_sure || !modes.defines(&entry.name);
+        let is_open = is_sure || !modes.defines(class);
         if let Role::Vehicles(vehicles) = &mut entry.role
             && is_a_pool
             && is_open

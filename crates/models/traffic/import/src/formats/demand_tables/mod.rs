@@ -52,6 +52,8 @@ pub struct DemandFile {
     pub needs_own: [bool; 2],
     /// Once ActivitySim's list has been read: whether it had the households' rates, and the persons on each tour.
     pub multipliers: Option<[bool; 2]>,
+    /// And whether its places were micro-zones. An earlier release, which read such a list otherwise, does not say.
+    pub has_micro_zones: Option<bool>,
     pub profile: Vec<f64>,
     pub scale: Option<f64>,
     pub class: Option<String>,
@@ -227,6 +229,7 @@ pub fn read(
         }
         any.when |= says.when;
         any.occupied.extend(says.occupied);
+        any.occupancies.extend(says.occupancies);
         any.modes.extend(says.modes.into_iter().chain(file.class.clone().filter(|_| file.has_mode)));
     }
     let is_met = |name: &&String| {
@@ -266,7 +269,9 @@ pub fn read(
 
     let mut classes = trips.settle_classes();
     for class in &mut classes {
-        class.occupancy = options.occupancy_of(&class.name).map_or(class.occupancy, |&(_, persons)| persons);
+        let own = any.occupancies.iter().find(|(mode, _)| mode.eq_ignore_ascii_case(&class.name));
+        class.occupancy =
+            options.occupancy_of(&class.name).or(own).map_or(class.occupancy, |&(_, persons)| persons);
     }
     let is_plain = |class: &Class| {
         *class == Class::named(&class.name) && files[0].modes.meaning(&class.name) == Some(Meaning::Cars)
@@ -316,6 +321,7 @@ fn add(
         profile: profile.clone(),
         class,
         multipliers: says.multipliers,
+        has_micro_zones: says.multipliers.map(|_| says.has_micro_zones),
         ..file.clone()
     });
     let entries =

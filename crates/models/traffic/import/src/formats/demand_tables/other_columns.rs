@@ -63,13 +63,15 @@ impl OtherColumns {
         self.columns.iter().filter(has_figures).map(|other| other.at)
     }
 
-    /// For a list whose rows would each be one trip.
-    pub fn doubt_weights(&self, reading: &mut Reading, table: &Table) {
+    /// Beside a volume, only the usual headings of a weight are asked about.
+    pub fn doubt_weights(&self, reading: &mut Reading, table: &Table, has_single_trips: bool) {
         for Other { at, values, .. } in &self.columns {
             let figures =
                 Vec::from_iter(values.keys().filter_map(|it| it.replace(',', ".").parse::<f64>().ok()));
             let words = words_of(table.label(*at));
-            if words.iter().any(|word| may_weigh(word)) && figures.iter().any(|&it| it != 1.0) {
+            let is_headed_so = lists("weight", table.label(*at))
+                || has_single_trips && words.iter().any(|word| may_weigh(word));
+            if is_headed_so && figures.iter().any(|&it| it != 1.0) {
                 let entry = &mut reading.columns[*at];
                 let is_a_rate =
                     words.iter().any(|word| word.starts_with("sampl")) && figures.iter().all(|&it| it <= 1.0);
@@ -140,6 +142,14 @@ impl OtherColumns {
                 .or_else(|| other.gives_cases(heading, rows))
                 .or_else(|| other.has_a_total().filter(|_| !rows.twins.is_empty()))
                 .or_else(|| other.tells_apart(heading, &unexplained));
+            if heading.contains("ending")
+                && finding.as_ref().is_some_and(|it| it.role == Role::Key("depart".into()))
+            {
+                return refuse(
+                    "are for the hours that end then",
+                    "write each as a period, such as 07:00-08:00",
+                );
+            }
             let entry = &mut reading.columns[other.at];
             let Some(Finding { what, role, left_out }) = finding.filter(|_| entry.doubt.is_none()) else {
                 continue;

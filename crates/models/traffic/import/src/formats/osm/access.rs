@@ -52,13 +52,17 @@ impl Access {
     }
 }
 
+pub fn is_a_pool(class: &Class, least: f64) -> bool {
+    class.occupancy >= least && crate::formats::modes::Modes::default().persons_pooling(class) >= least
+}
+
 /// The words that the map has for a class, from the most specific, which decides.
 pub fn modes_of(class: &Class, tags: &Tags) -> Vec<&'static str> {
     let least_pool = tags.get("hov:minimum").and_then(|persons| persons.parse().ok()).unwrap_or(2.0);
     match class.kind {
         VehicleKind::Bus => [&["bus", "psv"], &MODES[1..]].concat(),
         VehicleKind::Truck => [&["hgv"], &MODES[..]].concat(),
-        VehicleKind::Car if class.occupancy >= least_pool => [&["hov"], &MODES[..]].concat(),
+        VehicleKind::Car if is_a_pool(class, least_pool) => [&["hov"], &MODES[..]].concat(),
         VehicleKind::Car => MODES.into(),
     }
 }

@@ -118,13 +118,18 @@ pub fn add<'a>(
 
 /// For links with their ids and classes: the capacity that [`add`] gives each with no signal, over that with one.
 /// `None` if it cannot have made them, with any one `--capacity-scale`.
-pub fn shares_when_giving_way<'a>(links: impl Iterator<Item = (&'a str, &'a str, LinkRecord)>) -> Option<Vec<f64>> {
+pub fn shares_when_giving_way<'a>(
+    links: impl Iterator<Item = (&'a str, &'a str, LinkRecord)>,
+) -> Option<Vec<f64>> {
     let mut first_scale = None;
     let share = |(id, highway, link): (&str, &str, LinkRecord)| {
-        let ((way, number), giving_way) = (id.trim_end_matches('r').rsplit_once('-')?, lane_capacity_of(highway)?);
-        let scale = f64::from(link.capacity / link.lanes) / link.signal().map_or(giving_way, |_| SATURATION_FLOW);
+        let ((way, number), giving_way) =
+            (id.trim_end_matches('r').rsplit_once('-')?, lane_capacity_of(highway)?);
+        let scale =
+            f64::from(link.capacity / link.lanes) / link.signal().map_or(giving_way, |_| SATURATION_FLOW);
         let is_ours = way.parse::<i64>().is_ok() && number.parse::<u32>().is_ok();
-        (is_ours && (scale / *first_scale.get_or_insert(scale) - 1.0).abs() < 1e-4).then_some(giving_way / SATURATION_FLOW)
+        (is_ours && (scale / *first_scale.get_or_insert(scale) - 1.0).abs() < 1e-4)
+            .then_some(giving_way / SATURATION_FLOW)
     };
     links.map(share).collect()
 }

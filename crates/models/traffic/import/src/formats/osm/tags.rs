@@ -49,7 +49,7 @@ impl Drivers<'_> {
     }
 
     pub fn have_pools(self) -> bool {
-        self.rules.classes.iter().any(|class| class.kind == VehicleKind::Car && class.occupancy >= 2.0)
+        self.rules.classes.iter().any(|class| class.kind == VehicleKind::Car && access::is_a_pool(class, 2.0))
     }
 
     pub fn have(self, kind: VehicleKind) -> bool {

@@ -62,6 +62,8 @@ pub struct Rows {
     pub heading_line: u64,
     /// The text above the heading, on one line.
     pub title: String,
+    /// The cells of the line just above the heading.
+    pub upper_labels: Vec<String>,
     pub separator: u8,
     /// The first heading was added, since the file has none above the ids of a matrix's rows.
     pub lacks_corner: bool,
@@ -134,6 +136,12 @@ impl Rows {
         let title = lines[..line].iter().flat_map(|line| split(line, separator)).map(|it| it.label);
         Ok(Self {
             title: Vec::from_iter(title.filter(|text| !text.is_empty())).join(" "),
+            upper_labels: lines[..line]
+                .last()
+                .into_iter()
+                .flat_map(|line| split(line, separator))
+                .map(|it| it.label)
+                .collect(),
             key: key_in(&headings).unwrap_or(0),
             has_key: key_in(&headings).is_some(),
             headings,

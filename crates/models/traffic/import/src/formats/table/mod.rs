@@ -7,6 +7,7 @@ mod remainder;
 mod stated_units;
 mod times;
 mod totals;
+mod upper_headings;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, HashSet};

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use rustc_hash::FxHashMap;
 
+use crate::formats::demand_tables::departures::Departures;
 use crate::formats::table::{Column, Table};
 use crate::notes::{Notes, file_name};
 use crate::problem::{Located, Place, Result};
@@ -104,8 +105,27 @@ impl Companions {
     }
 }
 
+/// The file that has `kind` in its name where that of the trips has `trips`, if there is one.
+pub fn beside(trips: &Path, kind: &str) -> Option<PathBuf> {
+    let name = file_name(trips);
+    let (start, end) = name.rsplit_once("trips")?;
+    Some(trips.with_file_name(format!("{start}{kind}{end}"))).filter(|path| path.is_file())
+}
+
+/// The latest `end` of the tours, if it is needed. They cover the whole day even where the trips are only some of it.
+pub fn last_period(trips: &Path, departures: &Departures) -> Result<Option<f64>> {
+    let Some(path) = beside(trips, "tours").filter(|_| departures.lack_a_unit()) else { return Ok(None) };
+    let mut table = Table::open(&path, &["tour_id"], Some(crate::formats::table::DecimalMark::Point))?;
+    let (Some(end), mut last) = (table.column(&["end"]), None::<f64>) else { return Ok(None) };
+    table.each_row(|row| {
+        last = row.glimpse(end).into_iter().chain(last).reduce(f64::max);
+        Ok(())
+    })?;
+    Ok(last)
+}
+
 impl Lookup {
-    /// From the file that has `kind` in its name where that of the trips has `trips`, if there is one with this column.
+    /// From the table of this kind, if there is one with this column.
     fn read(
         trips_path: &Path,
         kind: &str,
@@ -115,11 +135,7 @@ impl Lookup {
         trips: &mut Table,
         notes: &mut Notes,
     ) -> Result<Option<Self>> {
-        let name = file_name(trips_path);
-        let path = name
-            .rsplit_once("trips")
-            .map(|(start, end)| trips_path.with_file_name(format!("{start}{kind}{end}")));
-        let Some(path) = path.filter(|path| path.is_file()) else { return Ok(None) };
+        let Some(path) = beside(trips_path, kind) else { return Ok(None) };
         let mut table = Table::open(&path, key, Some(crate::formats::table::DecimalMark::Point))?;
         let Some(column) = table.column(&[heading]) else { return Ok(None) };
         let ([id], mut figures) = (table.required_columns([key])?, FxHashMap::default());

@@ -10,8 +10,8 @@ const BETWEEN: char = '\0';
 pub struct Listing {
     /// Those of the trip, the person and the household.
     ids: [Column; 3],
-    /// Each with whether it names nodes.
-    ends: [(Column, bool); 2],
+    /// Whether each of its ends is a node.
+    name_nodes: [bool; 2],
     text: String,
     /// Each one's line, the persons that it stands for, and where its text ends.
     rows: Vec<(u32, f32, usize)>,
@@ -28,15 +28,16 @@ impl Listing {
         let headed = |name| table.headings().position(|heading| heading == name);
         Self {
             ids: [Some(trip), headed("person_id"), headed("household_id")],
-            ends: ends.map(|end| (end, table.heading(end).contains("node"))),
+            name_nodes: ends.map(|end| table.heading(end).contains("node")),
             text: String::new(),
             rows: Vec::new(),
         }
     }
 
-    pub fn add(&mut self, row: &Table, party: f64) {
-        for (column, names_nodes) in self.ids.map(|column| (column, false)).into_iter().chain(self.ends) {
-            let (kind, id) = (if names_nodes { "node " } else { "" }, row.id(column).unwrap_or_default());
+    pub fn add(&mut self, row: &Table, ends: [&str; 2], party: f64) {
+        let ids = self.ids.map(|column| (row.id(column).unwrap_or_default(), false));
+        for (id, names_nodes) in ids.into_iter().chain(ends.into_iter().zip(self.name_nodes)) {
+            let kind = if names_nodes { "node " } else { "" };
             write!(self.text, "{kind}{id}{BETWEEN}").expect("writing to memory cannot fail");
         }
         self.rows.push((row.line() as u32, party as f32, self.text.len()));

@@ -5,6 +5,7 @@ mod companions;
 mod expansion;
 mod listing;
 mod loading;
+mod places;
 mod roles;
 mod single_trips;
 
@@ -26,6 +27,7 @@ use crate::reading::{Entry, Reading, Role, lists, names, words_of};
 use companions::Companions;
 use expansion::Expansion;
 use listing::Listing;
+use places::Places;
 use single_trips::Identities;
 
 /// A table with so many rows, and a volume of 1 in each, is a list of trips.
@@ -44,6 +46,7 @@ pub struct Survey<'a> {
     weight: Column,
     expansion: Expansion,
     companions: Companions,
+    places: Places,
     /// Only a list of trips with ids has one.
     listing: Option<Listing>,
     identities: Option<Identities>,
@@ -65,8 +68,11 @@ impl<'a> Survey<'a> {
         notes: &mut Notes,
     ) -> Result<Self> {
         let mut columns = reading.columns;
-        let ends =
+        let mut ends =
             table.required_keys(["origin", "destination"].map(|key| (key, names(key))), "demand.toml")?;
+        if ends.iter().flatten().all(|&at| !columns[at].is_stated) {
+            ends = places::of_one_kind(table, ends);
+        }
         let mut departures = Departures::find(table, &ends, file, options);
         let [mode, class, trip] = ["mode", "class", "trip_id"].map(|key| table.column(names(key)));
         let mut axes = Vec::new();
@@ -147,6 +153,11 @@ impl<'a> Survey<'a> {
         let expansion = Expansion::new(&columns, sample_rate, weight, !lacks_volumes || is_scaled);
         let is_multiplied = !lacks_volumes || is_scaled || is_weighted;
         let companions = Companions::beside(&file.path, table, is_multiplied, notes)?;
+        let places =
+            if companions.exist { Places::of(&file.path, table, ends, notes)? } else { Places::default() };
+        if companions.exist {
+            departures.expect_numbered_periods(companions::last_period(&file.path, &departures)?);
+        }
         let listing = trip.filter(|_| lists_trips).map(|trip| Listing::new(table, trip, ends));
         let identities = (lists_trips && !companions.exist).then(|| Identities::of(table)).flatten();
         let keys = [
@@ -172,6 +183,7 @@ impl<'a> Survey<'a> {
             weight,
             expansion,
             companions,
+            places,
             listing,
             identities,
             counted,
@@ -189,7 +201,7 @@ impl<'a> Survey<'a> {
         trips: &mut OdTable,
         notes: &mut Notes,
     ) -> Result<()> {
-        let ends = self.ends.map(|end| (end, table.heading(end).contains("node")));
+        let name_nodes = self.ends.map(|end| table.heading(end).contains("node"));
         let sure = Vec::from_iter(self.volumes.iter().filter(|volume| !volume.is_tentative));
         sure.iter().for_each(|volume| _ = table.hours_of_rate(Some(volume.at)));
         let may_be_blank = sure.len() > 1
@@ -198,13 +210,17 @@ impl<'a> Survey<'a> {
         // For each tentative column, how many more of its cells are figures than text.
         let mut leads = vec![0_i64; self.columns.len()];
         if self.companions.exist {
-            // Its other columns only describe the trips.
-            Vec::from_iter(table.unread_columns()).into_iter().for_each(|at| _ = table.take(at));
+            // Its other columns only describe the trips, unless they name a place.
+            let names_a_place =
+                |at| ["taz", "maz", "zone", "park"].iter().any(|it| table.heading(Some(at)).contains(it));
+            let describing = Vec::from_iter(table.unread_columns().filter(|&at| !names_a_place(at)));
+            describing.into_iter().for_each(|at| _ = table.take(at));
         }
+        let mode = self.axes.iter().find(|axis| axis.subject == Subject::Mode).map(|axis| axis.at);
         table.each_row(|row| {
-            let [origin, destination] = ends.map(|(end, names_nodes)| {
-                let id = row.required_id(end)?;
-                Ok(if names_nodes { trips.node(id) } else { trips.zone(id) })
+            let ids = self.places.ends(row, self.ends, mode);
+            let numbers = ids.clone().map(|ids| {
+                [0, 1].map(|end| if name_nodes[end] { trips.node(ids[end]) } else { trips.zone(ids[end]) })
             });
             own.clear();
             let mut volume = if sure.is_empty() { 1.0 } else { 0.0 };
@@ -236,7 +252,7 @@ impl<'a> Survey<'a> {
             if !own.is_empty() {
                 let factor = self.expansion.of(row)? / self.companions.rate(row)?;
                 if let Some(listing) = &mut self.listing {
-                    listing.add(row, self.companions.party(row)?);
+                    listing.add(row, ids?, self.companions.party(row)?);
                 }
                 self.identities.iter_mut().for_each(|identities| identities.add(row));
                 volume *= factor;
@@ -266,7 +282,7 @@ impl<'a> Survey<'a> {
             }
             for &(column, figure) in &own {
                 names[self.axes.len()] = column;
-                self.figures.add(&names, [origin.clone()?, destination.clone()?], figure, row.line());
+                self.figures.add(&names, numbers.clone()?, figure, row.line());
             }
             Ok(())
         })?;
@@ -288,6 +304,14 @@ impl<'a> Survey<'a> {
     pub fn multipliers(&self) -> Option<[bool; 2]> {
         let has_rates = self.expansion.is_given() || self.companions.has_rates();
         self.companions.exist.then_some([has_rates, self.companions.has_parties()])
+    }
+
+    pub fn has_micro_zones(&self) -> bool {
+        self.places.has_micro_zones()
+    }
+
+    pub fn moves_trips(&self) -> bool {
+        self.places.move_trips()
     }
 
     /// Whether each row is taken for one trip, for want of a column that says otherwise.

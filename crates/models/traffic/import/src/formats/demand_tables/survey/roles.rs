@@ -1,9 +1,13 @@
 //! What the names of a table's figures mean, once all its rows have been seen.
 
+use std::collections::BTreeMap;
+
 use super::Survey;
 use crate::formats::demand_tables::columns::Says;
 use crate::formats::demand_tables::figures::Axis;
-use crate::formats::demand_tables::labels::{self, Subject, is_listed_as};
+use crate::formats::demand_tables::labels::{self, Counted, Subject, is_listed_as};
+use crate::formats::demand_tables::volumes::Volume;
+use crate::formats::modes::Modes;
 use crate::formats::table::Table;
 use crate::problem::{Place, Result};
 use crate::reading::{Entry, Hours, Reading, Role, Scope, claims};
@@ -73,14 +77,31 @@ impl Survey<'_> {
                         says.occupied.push(name.clone());
                     }
                 }
+                if self.companions.exist && axis.subject == Subject::Mode && self.counted == Counted::Persons
+                {
+                    fill_vehicles(&mut axis.entries, modes, &mut says);
+                }
                 labels::doubt_years(&mut axis.entries);
                 says.modes.extend(axis.entries.iter().map(|entry| entry.name.clone()));
                 says.class = true;
             }
         }
+        if !self.lists_trips {
+            self.doubt_shared_columns();
+        }
         self.add_up();
         self.expansion.doubt(&mut self.columns);
         Ok(says)
+    }
+
+    /// Modes may have a column each.
+    fn doubt_shared_columns(&mut self) {
+        let is_open =
+            |it: &&Volume| !it.is_tentative && !it.title.counts_persons && self.file.column.is_none();
+        let name = |it: &Volume| Some((it.at, it.title.scope.vehicles.clone()?));
+        let names = BTreeMap::from_iter(self.volumes.iter().filter(is_open).filter_map(name));
+        let named = self.columns.iter_mut().enumerate().filter_map(|(at, it)| Some((it, names.get(&at)?)));
+        labels::share_cars(&mut Vec::from_iter(named), self.counted, false, &self.file.modes);
     }
 
     /// Gives each entry its total, and forgets the figures that are ignored. A name with no figures is in no doubt.
@@ -137,5 +158,19 @@ impl Survey<'_> {
     pub fn reading(&self) -> Reading {
         let labels = self.axes.iter().map(|axis| (self.columns[axis.at].name.clone(), axis.entries.clone()));
         Reading { columns: self.columns.clone(), labels: labels.collect() }
+    }
+}
+
+/// Gives ActivitySim's modes the occupancies of its own examples, where nothing else gives any.
+fn fill_vehicles(entries: &mut [Entry], modes: &Modes, says: &mut Says) {
+    let has_riders = entries.iter().any(|entry| modes.name(&entry.name).has("riders"));
+    for entry in entries {
+        let is_open = !entry.is_stated && !has_riders && !modes.defines(&entry.name);
+        let usual = labels::usual_occupancy(entry).filter(|_| is_open);
+        let Role::Vehicles(vehicles) = &mut entry.role else { continue };
+        says.usual_occupancies.extend(usual.map(|persons| format!("{}={persons}", entry.name)));
+        vehicles.persons_per_vehicle = usual.or(vehicles.persons_per_vehicle);
+        let own = vehicles.persons_per_vehicle.filter(|_| !modes.defines(&entry.name));
+        says.occupancies.extend(own.map(|persons| (entry.name.clone(), persons)));
     }
 }
