@@ -48,7 +48,7 @@ fn a_projects_toll_is_held_to_the_networks_currency() {
         ("Japanese yen", "", Err("the tolls are in Japanese yen")),
         ("Japanese yen", "--vot 2000", Ok(false)),
         ("US dollars", "", Ok(true)),
-        ("", "", Ok(true)),
+        ("", "", Err("a currency that nothing names")),
     ] {
         let rig = studied(currency, options);
         rig.write("toll.toml", "[[toll]]\nlinks = ['road']\nprice = 50\n");

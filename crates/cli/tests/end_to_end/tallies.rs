@@ -253,7 +253,7 @@ fn a_count_of_both_directions_is_never_set_against_one() {
     rig.write("files/demand.csv", "origin,destination,trips\n1,2,600\n3,4,600\n");
     rig.import("--period 07:00-08:00");
     rig.assign("", "study");
-    let record = validated(&rig, "link_id,direction,count\neast,Both,1200\nwest,Total,600\n");
+    let record = validated(&rig, "link_id,direction,count\neast,Both,1200\nwest,,600\n");
     assert!(
         record["summary"][0]["counted"] == 600.0 && record["warnings"].to_string().contains("no way back")
     );
@@ -304,4 +304,33 @@ fn a_total_is_not_set_against_half_of_a_divided_road() {
     let record = validated(&rig, "link_id,direction,count\neast,Total,700\nlane,Total,100\n");
     assert!(record["warnings"].to_string().contains("no way back, such as `east`: 1"), "{record}");
     assert_eq!([&record["summary"][0]["counted"], &record["summary"][0]["modelled"]], [100.0, 100.0]);
+}
+
+#[test]
+fn a_road_is_counted_once_whatever_its_days_stations_and_classes_are_called() {
+    let rig = fan("07:00-08:00");
+    let classes = "pedal_cycles,two_wheeled_motor_vehicles,cars_and_taxis,LGVs,all_HGVs,all_motor_vehicles";
+    for (number, (table, is_asked_about)) in [
+        ("link_id,date,count\na,2031-03-05,380\na,2031-03-06,420\na,Total,800".to_owned(), false),
+        ("link_id,station,count\na,12_EB,250\na,12_WB,150".into(), true),
+        (format!("link_id,{classes}\na,9,4,336,40,20,400"), true),
+        ("link_id,Tue,Wed,Thu,Average\na,380,430,390,400".into(), true),
+        ("link_id,2029,2031\na,350,400".into(), true),
+        ("Flows in veh/h\nlink_id,from,to,count\na,07:00,07:30,400\na,07:30,08:00,400".into(), true),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        rig.write("counts.csv", &(table + "\n"));
+        let (mut file, out) = ("counts.csv", format!("checked{number}"));
+        if is_asked_about {
+            let mut refused = rig.start("validate study --counts counts.csv --out refused");
+            refused.exits_with(2);
+            let said = refused.complaints();
+            rig.write("counts.toml", &said[said.find("[[table]]").unwrap()..]);
+            file = "counts.toml";
+        }
+        rig.ok(&format!("validate study --counts {file} --out {out}"));
+        assert_near(&rig.json(&format!("{out}/validation.json"))["summary"][0]["counted"], &400.into(), &out);
+    }
 }

@@ -132,10 +132,15 @@ fn figures(rig: &Rig, project: Option<&str>) -> BTreeMap<String, f64> {
             let path = Vec::from_iter(walk.iter().map(|link| name(link))).join(" ");
             for class in 0..2 {
                 let entry = book.entry(&ids[..ids.len() - 1], last.id, class, time, 0);
-                let wait_ms = walk.iter().rev().nth(1).map_or(0, |before| match before.signal {
-                    Some(signal) => signal.mean_wait_ms(),
-                    None => book.signal_wait_ms([before.id, last.id], class, time),
-                });
+                let wait_ms = walk
+                    .iter()
+                    .rev()
+                    .nth(1)
+                    .filter(|it| !book.entry(&[], it.id, class, time, 0).is_banned)
+                    .map_or(0, |before| match before.signal {
+                        Some(signal) => signal.mean_wait_ms(),
+                        None => book.signal_wait_ms([before.id, last.id], class, time),
+                    });
                 let own = [("ban", f64::from(u8::from(entry.is_banned))), ("toll", entry.toll as f64)];
                 let own = own.into_iter().chain([("wait", f64::from(entry.penalty_ms + wait_ms))]);
                 figures.extend(

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use tidewarp_import::{InputError, Located, Place, Table};
 
+use super::other_columns::Estimates;
 use super::{each_row, name_in, year_in};
 use crate::Warnings;
 use crate::series::Year;
@@ -51,6 +52,7 @@ impl Costs {
             &["maintenance"],
             &["life_years"],
         ])?;
+        let mut estimates = Estimates::default();
         each_row(&mut table, warnings, |row| {
             if let Some(word) = row.word_for_blank(capital) {
                 return Err(row.error(
@@ -73,6 +75,7 @@ impl Costs {
             let name = name_in(row, project)?;
             let name =
                 name.strip_prefix('\'').filter(|rest| tidewarp_import::as_text(rest) == name).unwrap_or(name);
+            estimates.add(row, [name, row.required_id(year)?])?;
             projects.entry(name.to_owned()).or_default().push(cost);
             Ok(())
         })?;

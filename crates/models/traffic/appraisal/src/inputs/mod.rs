@@ -2,6 +2,7 @@
 
 mod costs;
 mod crashes;
+mod other_columns;
 mod runs;
 mod settings;
 mod severities;
@@ -101,6 +102,7 @@ fn each_row(
     let mut has_rows = false;
     table.each_row(|row| {
         has_rows = true;
+        other_columns::refuse_a_total(row)?;
         read(row)
     })?;
     table.refuse_unheeded_words()?;

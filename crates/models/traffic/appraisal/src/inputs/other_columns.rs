@@ -9,10 +9,15 @@ pub fn refuse_a_total(row: &Table) -> Result<(), InputError> {
     let is_a_total = |&at: &usize| {
         let words = words_of(row.text(Some(at)).unwrap_or_default());
         let says_total = |word: &String| ["total", "totals", "subtotal", "sum"].contains(&word.as_str());
-        words.len() < 4 && words.first().into_iter().chain(words.last()).any(says_total) && words != ["lump", "sum"]
+        words.len() < 4
+            && words.first().into_iter().chain(words.last()).any(says_total)
+            && words != ["lump", "sum"]
     };
     row.unread_columns().find(is_a_total).map_or(Ok(()), |at| {
-        Err(row.wrong(Some(at), "delete this total, since rows are added up; or if it is none, call it otherwise"))
+        Err(row.wrong(
+            Some(at),
+            "delete this total, since rows are added up; or if it is none, call it otherwise",
+        ))
     })
 }
 
@@ -27,11 +32,21 @@ impl Estimates {
         for at in row.unread_columns() {
             let is_a_case = words_of(row.label(at)).iter().any(|word| lists("estimates", word))
                 || words_of(&text(at)).first().is_some_and(|word| lists("levels of an estimate", word));
-            let others = row.unread_columns().filter(|&other| other != at && row.glimpse(other).is_none()).map(text);
+            let others =
+                row.unread_columns().filter(|&other| other != at && row.glimpse(other).is_none()).map(text);
             let key = (at, subject.into_iter().map(String::from).chain(others).collect());
-            if let Some(other) = is_a_case.then(|| self.0.insert(key, text(at))).flatten().filter(|it| *it != text(at)) {
-                let problem = format!("by `{}`, this row is `{}` and another for the same year is `{other}`", row.label(at), text(at));
-                return Err(row.error(problem, "keep the rows of one estimate; or if they are parts of the cost, delete that column"));
+            if let Some(other) =
+                is_a_case.then(|| self.0.insert(key, text(at))).flatten().filter(|it| *it != text(at))
+            {
+                let problem = format!(
+                    "by `{}`, this row is `{}` and another for the same year is `{other}`",
+                    row.label(at),
+                    text(at)
+                );
+                return Err(row.error(
+                    problem,
+                    "keep the rows of one estimate; or if they are parts of the cost, delete that column",
+                ));
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Every guess, and all that is given and not used, is listed by the import and repeated by the scenario's results.
 
-use tidewarp_import::Provenance;
+use tidewarp_import::{Provenance, Reason};
 
 use crate::gmns::{town, town_with_demand};
 use crate::matsim::ring;
@@ -14,7 +14,9 @@ fn warnings(import: &Import) -> String {
 
 #[track_caller]
 fn assert_lists(files: Files, label: &str, text: &str) {
-    let import = files.import(if text.contains("no route") { &["--accept", "routes"] } else { &[] });
+    let unrouted = [("4 trips that have no route", 4), ("car pools", 1)].into_iter().find(|it| it.0 == text);
+    let import = files.import(unrouted.map_or(&[], |_| &["--accept", "routes"]));
+    assert_eq!(import.summary.skipped.get(&Reason::NoRoute).copied(), unrouted.map(|it| it.1), "{text}");
     let printed = import.summary.to_string();
     assert!(
         printed.lines().any(|line| line.trim().starts_with(label) && line.contains(text)),

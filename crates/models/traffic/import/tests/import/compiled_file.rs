@@ -46,7 +46,7 @@ fn so_are_forged_rules() {
         .with("use_definition.csv", "use,pce\nsov,1\ntruck,2.5\n")
         .edit("movement.csv", "\n1,B,west,bridge", ",penalty\n1,B,west,bridge,7")
         .with("link_tod.csv", "link_id,time_day,toll,free_speed,lanes\nbridge,11111111_0702_0800,300,20,3\n")
-        .import(&[])
+        .import(&["--vot", "20"])
         .scenario("");
     let file = scenario.files["network"].to_vec();
     let listed: u64 =

@@ -243,7 +243,6 @@ fn further_columns_titles_and_steps_that_change_the_trips_are_heeded() {
     for (table, said) in [
         ("origin,destination,trips,weight\nA,D,10,3\n", "\"weight\" = \"weight\""),
         ("Person trips\norigin,destination,trips\nA,D,10\n", "by the title, `trips` counts persons"),
-        ("origin,destination,hour_ending,trips\nA,D,7,10\nA,D,8,20\n", "hours that end then"),
         (
             "origin,destination,period,trips\nA,D,07:00-10:00,100\nA,D,07:30-08:30,45\n",
             "\"07:30-08:30\" = \"ignored\"",
@@ -266,4 +265,39 @@ fn further_columns_titles_and_steps_that_change_the_trips_are_heeded() {
         .import(&[])
         .run("");
     assert_eq!(trips.iter().filter(|trip| trip.depart / 3_600_000 == 7).count(), 5);
+}
+
+#[test]
+fn many_cases_blank_subtotals_and_units_in_a_title_are_not_passed_over() {
+    let with = |table: &str| crate::gmns::town().with("demand.csv", table);
+    let rows = String::from_iter((1..=48).map(|case| format!("A,D,{case},3\nA,B,{case},2\n")));
+    for (table, said) in [
+        (&*format!("origin,destination,time_bin,trips\n{rows}"), "`time_bin`"),
+        ("origin,destination,purpose,trips\nA,D,work,7\nA,D,shop,5\nA,D,,12\n", "\"\" = \"ignored\""),
+        ("AM peak (PCUs)\norigin,destination,HGV\nA,D,10\n", "passenger car units"),
+        ("Flows in veh/h\norigin,destination,period,trips\nA,D,07:00-09:00,10\n", "--demand-scale 2"),
+        ("In thousands\norigin,destination,car (000s),truck\nA,D,0.1,0.02\n", "says `thousands`"),
+    ] {
+        assert!(with(table).refusal(&[]).contains(said), "{}", with(table).refusal(&[]));
+    }
+    let numbered = String::from_iter((1..=48).map(|id| format!("A,D,{id},2\n")));
+    assert_eq!(with(&format!("origin,destination,serial,trips\n{numbered}")).import(&[]).summary.trips, 96);
+    let trucks = "trip_id,origin,destination,depart,Weight (tonnes)\n1,A,D,07:01,7.5\n2,A,D,07:09,18\n";
+    assert_eq!(with(trucks).import(&[]).summary.trips, 2);
+}
+
+#[test]
+fn a_draft_gives_numbered_hours_their_periods() {
+    let wide = ["7:00,8:00", "h7,h8", "trips_07,trips_08", "Cars 7am,Cars 8am", "Cars 7-8,Cars 8-9"];
+    let long = ["hour_ending,trips\nA,D,8,3\nA,D,9,5", "Time Ending,trips\nA,D,08:00,3\nA,D,09:00,5"];
+    for table in wide.map(|it| format!("{it}\nA,D,3,5")).into_iter().chain(long.map(String::from)) {
+        let files = crate::gmns::town().with("demand.csv", format!("origin,destination,{table}\n"));
+        let said = files.refusal(&[]);
+        let trips = files.with("demand.toml", said.split_once("\n\n").unwrap().1).import(&[]).run("");
+        assert_eq!(
+            Vec::from_iter(trips.iter().map(|trip| trip.depart / 3_600_000)),
+            [7, 7, 7, 8, 8, 8, 8, 8],
+            "{said}"
+        );
+    }
 }

@@ -26,7 +26,7 @@ fn a_name_that_would_change_the_trips_is_asked_about_with_its_total() {
         ("o,d,Passenger,Freight\nA,D,9,4\n", r#""Passenger" = { class = "car" }"#, 13),
         ("o,d,Car,Truck (tons)\nA,D,9,4\n", r#""Truck (tons)" = { class = "truck" }"#, 13),
         ("o,d,car,truck,car_drivers\nA,D,9,4,7\n", r#""car_drivers" = "ignored""#, 13),
-        (",,2025,2045\no,d,Car,Car\nA,D,9,14\n", r#""column 4" = "ignored""#, 9),
+        (",,2025,2045\no,d,Car,Car\nA,D,9,14\n", r#""Car 2045" = "ignored""#, 9),
         ("o,d,car,truck\n,,persons,vehicles\nA,D,9,4\n", "persons_per_vehicle = 1 }", 13),
         ("o,d,class,trips\nA,D,Car,9\nA,D,Car (persons),14\nA,D,HGV %,4\n", r#""HGV %" = "ignored""#, 9),
         ("o,d,day_type,trips\nA,D,Friday,9\nA,D,Sunday,4\n", r#""Sunday" = "ignored""#, 9),

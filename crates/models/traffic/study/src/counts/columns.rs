@@ -204,7 +204,9 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
         entry.doubt =
             Some(format!("there is no column count, and nothing says whether `{}` holds counts", entry.name));
         if title.sense != Sense::Measure && is_traffic && !is_a_total {
-            let class = title.mode.filter(|_| title.sense == Sense::Trips);
+            // Beside known classes, an unknown heading is one more.
+            let has_classes = titles.iter().any(|(_, it)| it.sense == Sense::Trips && it.mode.is_some());
+            let class = title.mode.filter(|_| title.sense == Sense::Trips || has_classes);
             entry.role = Role::Vehicles(Vehicles { class, period, ..Vehicles::default() });
             table.take(at);
         }
@@ -212,7 +214,31 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
     if counts(reading).is_empty() {
         table.required_columns([names("counts: count")])?;
     }
+    take_mean_of_days(&counts(reading), reading);
     Ok(counts(reading))
+}
+
+/// Columns for days or years count the same traffic again. The draft takes the mean of the days, or the last year.
+fn take_mean_of_days(counts: &[usize], reading: &mut Reading) {
+    let name = |at: usize| reading.columns[at].name.clone();
+    let year = |&at: &usize| {
+        words_of(&name(at)).iter().find_map(|it| it.parse().ok().filter(|it| (1950..2200).contains(it)))
+    };
+    let are_days = counts.iter().all(|&at| lists("names of days", &name(at)) || is_a_date(&name(at)));
+    let years = counts.iter().map(year).collect::<Option<Vec<u32>>>().unwrap_or_default();
+    for (place, &at) in counts.iter().enumerate().filter(|_| counts.len() > 1) {
+        let entry = &mut reading.columns[at];
+        if are_days {
+            let days = counts.len() as f64;
+            entry.role = Role::Vehicles(Vehicles { persons_per_vehicle: Some(days), ..Vehicles::default() });
+            entry.doubt = Some(format!(
+                "`{}` seems to be one of {days} days, so the draft divides their sum by that",
+                entry.name
+            ));
+        } else if years.get(place) < years.iter().max() {
+            entry.role = Role::Ignored;
+        }
+    }
 }
 
 /// Of the columns whose headings may mean counts, those that may hold different ones. Says too whether a column

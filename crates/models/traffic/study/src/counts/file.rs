@@ -208,6 +208,14 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
     for entries in labels.values_mut().chain([&mut reading.columns]) {
         doubt_classes(entries, model);
     }
+    warnings.extend(other_columns::leave_out_totals(&table, &columns, &mut rows));
+    let is_no_hour = |row: &Row| row.period.as_ref().is_some_and(|period| hours_of(period) != 1.0);
+    let entry = &mut reading.columns[columns.counts[0]];
+    if table.is_titled_hourly() && rate.is_none() && !entry.is_stated && rows.iter().any(is_no_hour) {
+        entry.doubt =
+            Some("by the title the counts are vehicles an hour, and their periods are not hours".into());
+        times.per_minutes = Some(60);
+    }
     other_columns::doubt(&table, &columns, &rows, &mut reading, &mut times);
     let is_undoubted = reading.columns.iter().all(|entry| entry.doubt.is_none());
     let counted = || rows.iter().filter(|row| row.vehicles.is_some());

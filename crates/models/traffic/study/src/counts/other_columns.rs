@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tidewarp::Time;
-use tidewarp_import::reading::{Reading, Role, names};
+use tidewarp_import::reading::{Reading, Role, lists, names, words_of};
 use tidewarp_import::{Table, parse_span, parse_time_of_day, split_date};
 
 use super::columns::Columns;
@@ -42,6 +42,21 @@ pub fn occasions(
     columns.iter().enumerate().filter_map(occasion).collect()
 }
 
+/// A `Total` among a road's days or stations is none of them. Gives a warning.
+pub fn leave_out_totals(table: &Table, columns: &Columns, rows: &mut Vec<Row>) -> Option<String> {
+    let before = rows.len();
+    for Occasion { other, .. } in occasions(table, columns, rows) {
+        let is_a_total = |row: &Row| {
+            words_of(&row.others[other]).iter().any(|word| lists("whole road", word) || word == "subtotal")
+        };
+        let subject = |row: &Row| (row.subject(), row.lane.clone());
+        let with_parts = HashSet::<_>::from_iter(rows.iter().filter(|row| !is_a_total(row)).map(subject));
+        rows.retain(|row| !is_a_total(row) || !with_parts.contains(&subject(row)));
+    }
+    (rows.len() < before)
+        .then(|| format!("not used: counts that only add up days or stations: {}", before - rows.len()))
+}
+
 /// Suggests a role for the first such column.
 pub fn doubt(table: &Table, all: &Columns, rows: &[Row], reading: &mut Reading, times: &mut Times) {
     let (columns, is_dated) = (&all.others, |other: usize| Some(all.others[other]) == all.dated);
@@ -65,7 +80,7 @@ pub fn doubt(table: &Table, all: &Columns, rows: &[Row], reading: &mut Reading, 
                 .any(|list| has_word(heading(other), list));
         names_time(heading(other))
             || rows.iter().any(|row| is_time_of_day(&row.others[other]))
-            || numbers_a_series(rows, other)
+            || (numbers_a_series(rows, other) && !has_word(heading(other), "occasions"))
             || (!is_known && may_be_hours(rows, other))
     };
     let lacks_times = rows.iter().any(|row| row.period.is_none() && row.vehicles.is_some());
@@ -82,6 +97,19 @@ pub fn doubt(table: &Table, all: &Columns, rows: &[Row], reading: &mut Reading, 
             () => Role::Ignored,
         };
         return doubt(other, "seems to say when the counts were made", role);
+    }
+
+    // Stations such as `12_EB` and `12_WB` each count a part of their road.
+    let mut bounds = HashMap::new();
+    for (row, &other) in rows.iter().flat_map(|row| unstated.iter().map(move |other| (row, other))) {
+        let own = words_of(&row.others[other]).into_iter().find(|word| lists("bounds", word));
+        let Some(own) = own.filter(|_| row.direction.is_none() && names_an_occasion(heading(other))) else {
+            continue;
+        };
+        if *bounds.entry((row.subject(), &row.lane, other)).or_insert(own.clone()) != own {
+            let problem = "names different directions of one road. As a `lane` they are added up, and as a `station` each counts all of it";
+            return doubt(other, problem, Role::Key("lane".into()));
+        }
     }
 
     let mut firsts = HashMap::new();

@@ -12,7 +12,7 @@ use crate::notes::{Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::{Located, Result};
-use crate::reading::{Reading, Role, lists, names, words_of};
+use crate::reading::{Reading, Role, lists, names};
 
 /// In bytes, as it is shown.
 const LONGEST_TITLE: usize = 120;
@@ -79,8 +79,9 @@ pub fn read(
         return square::read(table, trips).map(|()| Says::default());
     }
     let mut survey = Survey::new(&mut table, reading, file, options, notes)?;
-    let mut others = OtherColumns::of(&table);
+    let mut others = OtherColumns::of(&table, survey.lists_trips);
     survey.gather(&mut table, &mut others, trips, notes)?;
+    refuse_a_multiple_in_title(&table, file, options)?;
     let mut says = survey.settle_labels(&table)?;
     let is_a_list = survey.has_a_row_for_each_trip();
     let twins = if is_a_list { Vec::new() } else { survey.figures.some_twins() };
@@ -131,13 +132,14 @@ pub fn read(
     Ok(Says { reading: Some(reading), ..says })
 }
 
+fn refuse_a_multiple_in_title(table: &Table, file: &DemandFile, options: &Options) -> Result<()> {
+    let fix = "give what a 1 stands for as the table's `scale` in demand.toml, or as --demand-scale";
+    if file.scale.or(options.demand_scale).is_some() { Ok(()) } else { table.refuse_a_multiple_in_title(fix) }
+}
+
 /// A title is not read, so one that multiplies the figures needs a scale.
 fn check_title(table: &Table, file: &DemandFile, options: &Options, notes: &mut Notes) -> Result<()> {
-    if file.scale.or(options.demand_scale).is_none() {
-        table.refuse_a_multiple_in_title(
-            "give what a 1 stands for as the table's `scale` in demand.toml, or as --demand-scale",
-        )?;
-    }
+    refuse_a_multiple_in_title(table, file, options)?;
     if !table.title().is_empty() {
         let start = &table.title()[..table.title().floor_char_boundary(LONGEST_TITLE)];
         notes.remark(format!("the title of {} is passed over: {start}", file_name(&file.path)));
@@ -147,10 +149,7 @@ fn check_title(table: &Table, file: &DemandFile, options: &Options, notes: &mut 
 
 /// Where no modes say who drives, a title may be all that tells persons from vehicles.
 fn doubt_persons_in_title(reading: &mut Reading, table: &Table, says: &Says, file: &DemandFile) {
-    let words = words_of(table.title());
-    let has = |any: &[&str]| words.iter().any(|word| any.iter().any(|start| word.starts_with(start)));
-    let is_of_persons = has(&["persons", "people", "pax"]) || words.iter().any(|word| word == "person");
-    if !is_of_persons || has(&["veh", "driver", "contact"]) || says.class || file.scale.is_some() {
+    if !table.is_titled_in_persons() || says.class || file.scale.is_some() {
         return;
     }
     for (at, entry) in
@@ -195,7 +194,10 @@ fn doubt_car_units(reading: &mut Reading, table: &Table, file: &DemandFile, says
     let has_other_rows = of_rows.filter_map(|it| unlike_cars(it.class.as_ref()?)).next().is_some();
     for (at, entry) in reading.columns.iter_mut().enumerate() {
         let Role::Vehicles(vehicles) = &mut entry.role else { continue };
-        if entry.is_stated || !vehicles.total_of.is_empty() || !table.is_in_car_units(at) {
+        if entry.is_stated
+            || !vehicles.total_of.is_empty()
+            || !(table.is_in_car_units(at) || table.is_titled_in_car_units(at))
+        {
             continue;
         }
         let class = vehicles.class.as_ref().or(file.implied_class.as_ref()).or(file.class.as_ref());

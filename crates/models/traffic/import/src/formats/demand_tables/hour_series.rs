@@ -18,7 +18,8 @@ pub fn periods(times: &[&str], are_ends: bool) -> Option<Vec<String>> {
         let moments = times.iter().map(moment).collect::<Option<Vec<_>>>()?;
         let rising = Vec::from_iter(BTreeSet::from_iter(&moments));
         let step = rising.windows(2).map(|pair| pair[1] - pair[0]).fold(HOUR, Time::min);
-        let start = |time: Time| if are_ends { time.checked_sub(step).unwrap_or(24 * HOUR - step) } else { time };
+        let start =
+            |time: Time| if are_ends { time.checked_sub(step).unwrap_or(24 * HOUR - step) } else { time };
         Some(moments.into_iter().map(start).map(|start| start..start + step).collect())
     })?;
     spans.into_iter().map(|span| Some(Period::checked(span)?.to_string())).collect()
@@ -27,12 +28,16 @@ pub fn periods(times: &[&str], are_ends: bool) -> Option<Vec<String>> {
 /// If several headings each end with a time, what stands before each and its period. `UC1` and `UC2` are no hours.
 pub fn in_headings<'a>(labels: &[&'a str]) -> Option<Vec<(&'a str, String)>> {
     let split = |label: &&'a str| Some(label.split_at(label.find(|letter: char| letter.is_ascii_digit())?));
-    let (stems, times): (Vec<_>, Vec<_>) = labels.iter().map(split).collect::<Option<Vec<_>>>()?.into_iter().unzip();
+    let (stems, times): (Vec<_>, Vec<_>) =
+        labels.iter().map(split).collect::<Option<Vec<_>>>()?.into_iter().unzip();
     let stems = Vec::from_iter(stems.into_iter().map(|stem| stem.trim_matches([' ', '_'])));
     let names_hours = |stem: &&str| ["h", "hr", "hour"].contains(&stem.to_lowercase().as_str());
     let is_a_year = |text: &&str| text.parse().is_ok_and(|year| (1950..2200).contains(&year));
-    let is_a_clock = |text: &&str| text.parse::<u32>().is_err() || text.starts_with('0') && text.parse() > Ok(3);
-    let are_times = (stems.iter().all(names_hours) || times.iter().any(is_a_clock)) && !times.iter().all(is_a_year);
+    let is_a_clock = |text: &&str| {
+        text.parse::<u32>().is_err() || text.starts_with('0') && text.parse().is_ok_and(|hour: u32| hour > 3)
+    };
+    let are_times =
+        (stems.iter().all(names_hours) || times.iter().any(is_a_clock)) && !times.iter().all(is_a_year);
     let periods = periods(&times, false).filter(|_| are_times && labels.len() > 1)?;
     Some(stems.into_iter().map(|stem| if names_hours(&stem) { "" } else { stem }).zip(periods).collect())
 }

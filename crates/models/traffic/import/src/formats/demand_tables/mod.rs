@@ -4,6 +4,7 @@ mod arrivals;
 mod columns;
 mod departures;
 mod figures;
+mod hour_series;
 mod inheriting;
 mod labels;
 mod list;

@@ -1,12 +1,13 @@
 //! Columns that are not read, but whose values show that the rows must not be added up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
 use super::columns::Says;
 use super::departures::Clock;
+use super::hour_series;
 use crate::formats::modes::Modes;
 use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day, split_date};
 use crate::problem::Result;
@@ -14,6 +15,8 @@ use crate::reading::{Entry, Meaning, Name, Reading, Role, Vehicles, lists, names
 
 /// So many different values are enough to tell what a column holds.
 const MOST_VALUES: usize = 40;
+/// As many as a day has minutes.
+const MOST_LABELS: usize = 1440;
 
 /// What is known of the rows from the columns that were read.
 pub struct Rows {
@@ -28,26 +31,30 @@ struct Other {
     at: usize,
     /// The trips that have each value.
     values: BTreeMap<String, f64>,
-    /// By row, a hash of its value, until the values are too many.
+    /// The trips of the rows that leave it blank, and of the others.
+    blank_and_filled: [f64; 2],
+    /// By row, a hash of its value. In a list of trips they end once the values are too many.
     marks: Vec<u16>,
 }
 
 pub struct OtherColumns {
     columns: Vec<Other>,
     lines: Vec<u32>,
+    is_a_list: bool,
 }
 
 impl OtherColumns {
-    pub fn of(table: &Table) -> Self {
-        let other = |at| Other { at, values: BTreeMap::new(), marks: Vec::new() };
-        Self { columns: table.unread_columns().map(other).collect(), lines: Vec::new() }
+    pub fn of(table: &Table, is_a_list: bool) -> Self {
+        let other = |at| Other { at, values: BTreeMap::new(), blank_and_filled: [0.0; 2], marks: Vec::new() };
+        Self { columns: table.unread_columns().map(other).collect(), lines: Vec::new(), is_a_list }
     }
 
     pub fn look_at(&mut self, row: &Table, volume: f64) {
         self.lines.extend((!self.columns.is_empty()).then(|| row.line() as u32));
-        for Other { at, values, marks } in &mut self.columns {
+        for Other { at, values, blank_and_filled, marks } in &mut self.columns {
             let (text, has_room) = (row.id(Some(*at)), values.len() < MOST_VALUES);
-            marks.extend(has_room.then(|| FxBuildHasher.hash_one(text) as u16));
+            blank_and_filled[usize::from(text.is_some())] += volume;
+            marks.extend((has_room || !self.is_a_list).then(|| FxBuildHasher.hash_one(text) as u16));
             let Some(text) = text.filter(|text| has_room || is_total(text)) else { continue };
             match values.get_mut(text) {
                 Some(trips) => *trips += volume,
@@ -71,7 +78,7 @@ impl OtherColumns {
             let words = words_of(table.label(*at));
             let is_headed_so = lists("weight", table.label(*at))
                 || has_single_trips && words.iter().any(|word| may_weigh(word));
-            if is_headed_so && figures.iter().any(|&it| it != 1.0) {
+            if is_headed_so && !table.is_a_mass(*at) && figures.iter().any(|&it| it != 1.0) {
                 let entry = &mut reading.columns[*at];
                 let is_a_rate =
                     words.iter().any(|word| word.starts_with("sampl")) && figures.iter().all(|&it| it <= 1.0);
@@ -112,7 +119,7 @@ impl OtherColumns {
     }
 
     pub fn doubt(
-        self,
+        mut self,
         reading: &mut Reading,
         table: &Table,
         says: &Says,
@@ -122,6 +129,12 @@ impl OtherColumns {
         let mut labels = reading.labels.iter().flat_map(|(_, labels)| labels);
         let has_riders = labels.any(|it| it.role == Role::NotDriven && names_riders(&modes.name(&it.name)));
         let unexplained = self.unexplained_twins(table, &rows.twins);
+        // A database's subtotals leave the column blank.
+        for Other { values, blank_and_filled: [blank, filled], .. } in &mut self.columns {
+            let is_their_sum =
+                !rows.twins.is_empty() && *blank > 0.0 && (*blank - *filled).abs() <= 0.002 * *blank;
+            values.extend(is_their_sum.then(|| (String::new(), *blank)));
+        }
         for other in &self.columns {
             let heading = table.heading(Some(other.at));
             let refuse = |what: &str, fix: &str| {
@@ -142,14 +155,6 @@ impl OtherColumns {
                 .or_else(|| other.gives_cases(heading, rows))
                 .or_else(|| other.has_a_total().filter(|_| !rows.twins.is_empty()))
                 .or_else(|| other.tells_apart(heading, &unexplained));
-            if heading.contains("ending")
-                && finding.as_ref().is_some_and(|it| it.role == Role::Key("depart".into()))
-            {
-                return refuse(
-                    "are for the hours that end then",
-                    "write each as a period, such as 07:00-08:00",
-                );
-            }
             let entry = &mut reading.columns[other.at];
             let Some(Finding { what, role, left_out }) = finding.filter(|_| entry.doubt.is_none()) else {
                 continue;
@@ -263,6 +268,13 @@ impl Other {
             () if has_hours || self.values.keys().any(is_a_moment) => "depart",
             () => return None,
         };
+        if key == "depart" && heading.split('_').any(|word| ["ending", "end", "ended"].contains(&word)) {
+            let periods =
+                hour_series::periods(&Vec::from_iter(self.values.keys().map(String::as_str)), true)?;
+            let role = |period| Role::Vehicles(Vehicles { period: Some(period), ..Vehicles::default() });
+            let left_out = self.values.keys().cloned().zip(periods.into_iter().map(role)).collect();
+            return Some(Finding { what: "are for the times that end then", role: Role::Ignored, left_out });
+        }
         Some(Finding::of_key("are for different times", key))
     }
 
@@ -333,7 +345,8 @@ impl Other {
         let is_a_total = |&(value, trips): &(&String, &f64)| {
             let (name, is_half) = (Name::new(value), (2.0 * trips - all).abs() <= 0.002 * all);
             let is_odd = name.has_unknown_words() && self.values.len() > 2 && value.parse::<f64>().is_err();
-            self.values.len() > 1 && (name.is_a_total() || lists("whole day", value) || (is_half && is_odd))
+            self.values.len() > 1
+                && (name.is_a_total() || value.is_empty() || lists("whole day", value) || (is_half && is_odd))
         };
         let totals = self.values.iter().filter(is_a_total).map(|it| it.0);
         Finding::leaving_out("are for different parts, and for their total", Role::Ignored, totals)
@@ -343,7 +356,13 @@ impl Other {
         let ends_with = |list| heading.rsplit('_').next().is_some_and(|word| lists(list, word));
         let has_codes = ends_with("codes") && 2 * self.values.len() <= self.marks.len();
         let is_a_measure = self.figures().is_some() && ends_with("measures") && !has_codes;
-        let has_labels = self.values.len() < MOST_VALUES && !is_a_measure;
+        // Many values are labels if they come again for each pair, as weeks do, and ids and lengths do not.
+        let recur = || {
+            let different = BTreeSet::from_iter(&self.marks).len();
+            let are_whole = self.figures().is_none_or(|all| all.iter().all(|it| it.fract() == 0.0));
+            are_whole && different <= MOST_LABELS && 2 * different <= self.marks.len()
+        };
+        let has_labels = !is_a_measure && !twins.is_empty() && (self.values.len() < MOST_VALUES || recur());
         let tells_apart = has_labels && twins.iter().any(|&pair| self.differs_in(pair) == Some(true));
         let what = "of one pair of zones differ, and nothing says which of them to add up";
         Finding::leaving_out(what, Role::Ignored, self.values.keys().skip(1).filter(|_| tells_apart))

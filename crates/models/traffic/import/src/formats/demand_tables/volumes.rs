@@ -1,7 +1,7 @@
 //! The roles of the columns that may count trips.
 
-use super::DemandFile;
 use super::labels::{doubt_years, is_listed_as, settle_riders};
+use super::{DemandFile, hour_series};
 use crate::formats::table::Table;
 use crate::options::Options;
 use crate::problem::Result;
@@ -126,6 +126,14 @@ pub fn find(
             _ => role(title, file),
         };
         *is_tentative = true;
+    }
+    let open =
+        Vec::from_iter(rest.iter().map(|it| it.at).filter(|&at| entries[at].role.vehicles().is_some()));
+    let series = hour_series::in_headings(&Vec::from_iter(open.iter().map(|&at| table.label(at))));
+    for (&at, (stem, period)) in open.iter().zip(series.into_iter().flatten()) {
+        let mut title = headings.of_words(stem, false);
+        title.scope.period = Some(period);
+        entries[at].role = role(&title, file);
     }
     for Volume { at, .. } in sure.iter().chain(&stated) {
         table.take(*at);

@@ -6,6 +6,7 @@ mod parquet_text;
 mod remainder;
 mod stated_units;
 mod times;
+mod titles;
 mod totals;
 mod upper_headings;
 

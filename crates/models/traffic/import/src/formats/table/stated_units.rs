@@ -9,27 +9,10 @@ use clap::ValueEnum;
 use super::{Column, Table};
 use crate::options::CapacityPer;
 use crate::problem::{Located, Result};
-use crate::reading::{Name, words_of};
-
-/// A place may be called Thousand Oaks.
-const MULTIPLES: [&str; 13] = [
-    "thousands",
-    "in thousand",
-    "(thousand",
-    "millions",
-    "in million",
-    "(million",
-    "in hundreds",
-    "(hundreds",
-    "(000",
-    "'000",
-    " 000s",
-    "x1000",
-    "x 1000",
-];
-const CAR_UNITS: [&str; 5] = ["pcu", "pcus", "pce", "pces", "pcph"];
+use crate::reading::{Name, lists, words_of};
 use crate::units::{LengthUnit, SpeedUnit};
 
+pub const CAR_UNITS: [&str; 5] = ["pcu", "pcus", "pce", "pces", "pcph"];
 const DAY_S: f64 = 86_400.0;
 /// These words change no figure.
 const PLAIN: &str = "in of x # no number count total veh vehs vehicle vehicles trip trips pcu pcus pce pc car cars lanes \
@@ -197,6 +180,10 @@ impl StatedUnit {
         Some(Self { terms: Term::all_in(&text).into_iter().map(|term| (term, false.into())).collect(), text })
     }
 
+    pub fn has(&self, is_meant: impl Fn(Term) -> bool) -> bool {
+        self.terms.iter().any(|&(term, _)| is_meant(term))
+    }
+
     pub fn unheeded(&self) -> impl Iterator<Item = Term> {
         self.terms.iter().filter(|(_, is_heeded)| !is_heeded.get()).map(|&(term, _)| term)
     }
@@ -245,37 +232,12 @@ impl Table {
         words_of(unit).iter().any(|word| CAR_UNITS.contains(&word.as_str())) && !gives_a_size
     }
 
-    /// Whether the title gives them as the unit, which `PCU factors` does not, and the headings leave that to it.
-    pub fn is_titled_in_car_units(&self, column: usize) -> bool {
-        let title = format!(" {} ", self.title().to_lowercase());
-        let gives = |unit: &&str| {
-            [format!(" in {unit}"), format!("({unit})"), format!("{unit}/h")]
-                .iter()
-                .any(|it| title.contains(it))
-                || title.ends_with(&format!(" {unit} "))
-        };
-        let names_them = |at| CAR_UNITS.iter().any(|unit| self.label(at).to_lowercase().contains(unit));
-        CAR_UNITS.iter().any(gives)
-            && !self.label(column).to_lowercase().contains("veh")
-            && !self.remark(column).contains("veh")
-            && !(0..self.rows.headings.len()).any(|at| names_them(at) || self.is_in_car_units(at))
-    }
-
-    /// A title is not read, so it must not be alone in saying what a 1 stands for.
-    pub fn refuse_a_multiple_in_title(&self, fix: &str) -> Result<()> {
-        let title = self.title().to_lowercase().replace("thousand oaks", "");
-        match MULTIPLES.into_iter().find(|words| title.contains(words) && !self.has_a_multiple()) {
-            Some(word) => {
-                Err(self.heading_place().error(format!("the title above the heading says `{word}`"), fix))
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// Whether any column's heading says what a 1 stands for.
-    fn has_a_multiple(&self) -> bool {
-        let terms = self.rows.headings.iter().flat_map(|heading| &heading.unit).flat_map(|unit| &unit.terms);
-        terms.into_iter().any(|(term, _)| matches!(term, Term::Multiple(_)))
+    /// Such as `Weight (tonnes)`, which says nothing of how many trips a row stands for.
+    pub fn is_a_mass(&self, column: usize) -> bool {
+        words_of(self.label(column))
+            .iter()
+            .chain(&words_of(self.remark(column)))
+            .any(|word| lists("masses", word))
     }
 
     /// Whether its heading has words in brackets that are no unit.

@@ -5,29 +5,40 @@ use super::stated_units::{CAR_UNITS, Term};
 use crate::problem::Result;
 use crate::reading::words_of;
 
-const MULTIPLES: [&str; 7] = ["hundreds", "thousand", "thousands", "million", "millions", "billion", "billions"];
+const MULTIPLES: [&str; 7] =
+    ["hundreds", "thousand", "thousands", "million", "millions", "billion", "billions"];
 const IN_DIGITS: [&str; 7] = ["000s", "1000s", "00s", "100s", "x1000", "x100", "x000"];
 /// These are multiples beside a currency, and `m` is otherwise a length.
 const SHORT: [&str; 7] = ["k", "m", "mn", "mm", "mio", "b", "bn"];
 const CURRENCIES: [&str; 11] = ["$", "£", "€", "¥", "usd", "eur", "gbp", "cad", "aud", "nzd", "chf"];
 /// Columns with one of these in their names hold no amounts.
-const NO_AMOUNTS: [&str; 9] = ["year", "time", "depart", "hour", "start", "end", "weight", "rate", "occupancy"];
+const NO_AMOUNTS: [&str; 9] =
+    ["year", "time", "depart", "hour", "start", "end", "weight", "rate", "occupancy"];
 
 /// The words of a title that multiply its figures. `$9 million` and `25,000` are only sums, and Thousand Oaks is a place.
 fn multiple_in(title: &str, is_headed: impl Fn(&str) -> bool) -> Option<String> {
     let mut text = title.to_lowercase().replace("thousand oaks", "");
     CURRENCIES[..4].iter().for_each(|sign| text = text.replace(sign, &format!(" {sign} ")));
     let words = text.split(|letter: char| !letter.is_alphanumeric() && !"$£€¥,.".contains(letter));
-    let words = Vec::from_iter(words.map(|word| word.trim_matches([',', '.']).replace(',', "")).filter(|it| !it.is_empty()));
+    let words = Vec::from_iter(
+        words.map(|word| word.trim_matches([',', '.']).replace(',', "")).filter(|it| !it.is_empty()),
+    );
     let word = |at: usize| words.get(at).map_or("", String::as_str);
     let multiplies = |&at: &usize| {
         let (before, own, after) = (word(at.wrapping_sub(1)), word(at), word(at + 1));
         let is_a_unit = ["in", "per", "x"].contains(&before) || before.is_empty() && after.is_empty();
         let is_part_of_one = ["100", "10", "hundred"].contains(&before) && word(at.wrapping_sub(2)) == "per";
         match () {
-            () if MULTIPLES.contains(&own) => is_part_of_one || before.parse::<f64>().is_err() && !is_headed(own),
-            () if ["100", "1000", "100000"].contains(&own) => is_a_unit && before != "in" || own == "1000" && CURRENCIES.contains(&before),
-            () if SHORT.contains(&own) => CURRENCIES.contains(&before) || CURRENCIES.contains(&after) && word(at + 2).parse::<f64>().is_err(),
+            () if MULTIPLES.contains(&own) => {
+                is_part_of_one || before.parse::<f64>().is_err() && !is_headed(own)
+            }
+            () if ["100", "1000", "100000"].contains(&own) => {
+                is_a_unit && before != "in" || own == "1000" && CURRENCIES.contains(&before)
+            }
+            () if SHORT.contains(&own) => {
+                CURRENCIES.contains(&before)
+                    || CURRENCIES.contains(&after) && word(at + 2).parse::<f64>().is_err()
+            }
             () => IN_DIGITS.contains(&own) || own == "000" && before.parse::<f64>().is_err(),
         }
     };
@@ -38,13 +49,21 @@ impl Table {
     /// Once the rows have been read, it also knows which columns the title could be for.
     pub fn refuse_a_multiple_in_title(&self, fix: &str) -> Result<()> {
         let headings = &self.rows.headings;
-        let has_its_own = |at: usize| headings[at].unit.as_ref().is_some_and(|unit| unit.has(|it| matches!(it, Term::Multiple(_))));
-        let is_an_amount = |&at: &usize| {
-            headings[at].has_figures.get() && !headings[at].name.split('_').any(|word| NO_AMOUNTS.iter().any(|it| word.starts_with(it)))
+        let has_its_own = |at: usize| {
+            headings[at].unit.as_ref().is_some_and(|unit| unit.has(|it| matches!(it, Term::Multiple(_))))
         };
-        let are_stated = (0..headings.len()).any(has_its_own) && (0..headings.len()).filter(is_an_amount).all(has_its_own);
-        match multiple_in(self.title(), |word| self.headings().any(|it| it.contains(word))).filter(|_| !are_stated) {
-            Some(word) => Err(self.heading_place().error(format!("the title above the heading says `{word}`"), fix)),
+        let is_an_amount = |&at: &usize| {
+            headings[at].has_figures.get()
+                && !headings[at].name.split('_').any(|word| NO_AMOUNTS.iter().any(|it| word.starts_with(it)))
+        };
+        let are_stated =
+            (0..headings.len()).any(has_its_own) && (0..headings.len()).filter(is_an_amount).all(has_its_own);
+        match multiple_in(self.title(), |word| self.headings().any(|it| it.contains(word)))
+            .filter(|_| !are_stated)
+        {
+            Some(word) => {
+                Err(self.heading_place().error(format!("the title above the heading says `{word}`"), fix))
+            }
             None => Ok(()),
         }
     }
@@ -53,7 +72,11 @@ impl Table {
     pub fn is_titled_hourly(&self) -> bool {
         let title = format!("{} ", self.title().to_lowercase().replace([')', ']', ',', '.'], " "));
         ["/h ", "/hr ", "/hour ", "per hour ", "vph "].iter().any(|unit| {
-            title.match_indices(unit).any(|(at, _)| !["km", "miles", "kilometres", "kilometers"].iter().any(|it| title[..at].trim_end().ends_with(it)))
+            title.match_indices(unit).any(|(at, _)| {
+                !["km", "miles", "kilometres", "kilometers"]
+                    .iter()
+                    .any(|it| title[..at].trim_end().ends_with(it))
+            })
         })
     }
 
@@ -61,7 +84,9 @@ impl Table {
     pub fn is_titled_in_car_units(&self, column: usize) -> bool {
         let title = format!(" {} ", self.title().to_lowercase());
         let gives = |unit: &&str| {
-            [format!(" in {unit}"), format!("({unit})"), format!("{unit}/h")].iter().any(|it| title.contains(it))
+            [format!(" in {unit}"), format!("({unit})"), format!("{unit}/h")]
+                .iter()
+                .any(|it| title.contains(it))
                 || title.ends_with(&format!(" {unit} "))
         };
         let names_them = |at| CAR_UNITS.iter().any(|unit| self.label(at).to_lowercase().contains(unit));
@@ -74,7 +99,8 @@ impl Table {
     pub(crate) fn is_titled_in_persons(&self) -> bool {
         let words = words_of(self.title());
         let has = |any: &[&str]| words.iter().any(|word| any.contains(&word.as_str()));
-        has(&["person", "persons", "people", "pax"]) && !has(&["veh", "vehicle", "vehicles", "driver", "drivers", "contact"])
+        has(&["person", "persons", "people", "pax"])
+            && !has(&["veh", "vehicle", "vehicles", "driver", "drivers", "contact"])
     }
 }
 
@@ -84,7 +110,8 @@ mod tests {
 
     #[test]
     fn a_multiple_is_told_from_a_sum_and_from_a_name() {
-        let multiplies = |title| multiple_in(title, |word| word == "million" && title.starts_with("Crash")).is_some();
+        let multiplies =
+            |title| multiple_in(title, |word| word == "million" && title.starts_with("Crash")).is_some();
         for title in [
             "Crash rates per 100 million VMT",
             "Capital programme ($000)",
@@ -101,7 +128,14 @@ mod tests {
         ] {
             assert!(multiplies(title), "{title}");
         }
-        for title in ["Crash rates per million VMT", "Counts in Thousand Oaks", "The $9 million bridge", "25,000 trips on the M 25", "Option B $ 40", "Route 100, 2024"] {
+        for title in [
+            "Crash rates per million VMT",
+            "Counts in Thousand Oaks",
+            "The $9 million bridge",
+            "25,000 trips on the M 25",
+            "Option B $ 40",
+            "Route 100, 2024",
+        ] {
             assert!(!multiplies(title), "{title}");
         }
     }

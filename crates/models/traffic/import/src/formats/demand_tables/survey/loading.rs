@@ -113,7 +113,7 @@ impl Survey<'_> {
             };
             let period =
                 period.map(|name| self.departures.of_period(name, &table.heading_place())).transpose()?;
-            rates.push((period, table.hours_of_rate(Some(*at))));
+            rates.push((period, table.hours_of_rate(Some(*at)).or(table.is_titled_hourly().then_some(1.0))));
         }
         // A unit that is written only once may be meant for every column.
         let first = rates.iter().find_map(|rate| rate.1);

@@ -89,7 +89,11 @@ impl<'a> Survey<'a> {
                 _ = names("trip_id").contains(&table.heading(Some(at))).then(|| table.take(at))
             });
         }
-        let is_weighted = table.headings().any(|it| names("weight").contains(&it));
+        let weighs = |&at: &usize| {
+            names("weight").contains(&table.heading(Some(at)))
+                && (columns[at].is_stated || !table.is_a_mass(at))
+        };
+        let is_weighted = (0..headings.len()).any(|at| weighs(&at));
         let mut volumes = volumes::find(table, &mut columns, file, options, trip.is_some())?;
         volumes.retain(|volume| {
             trip.is_none() || !is_weighted || columns[volume.at].is_stated || file.column.is_some()
@@ -106,7 +110,7 @@ impl<'a> Survey<'a> {
         axes.extend(departures.column.map(|at| Axis::new(at, Subject::Time)));
 
         let lacks_volumes = volumes.iter().all(|volume| volume.is_tentative);
-        let weight = lacks_volumes.then(|| table.column(names("weight"))).flatten();
+        let weight = (lacks_volumes && is_weighted).then(|| table.column(names("weight"))).flatten();
         // Under `hour` or `start` there may as well be many trips to a row, so unknown columns are asked about.
         let has_moments = departures.are_moments() && (weight.is_some() || !volumes::may_count(table));
         let lists_trips = (trip.is_some() && file.column.is_none()) || (lacks_volumes && has_moments);

@@ -10,10 +10,12 @@ use crate::notes::{Notes, file_name};
 use crate::problem::{Located, Place, Result};
 use crate::reading::{Meaning, Name, names};
 
+/// That table, and its zone for each micro-zone.
+type LandUse = (PathBuf, FxHashMap<Box<str>, Box<str>>);
+
 #[derive(Default)]
 pub struct Places {
-    /// The table of land use, and its zone for each micro-zone.
-    zones: Option<(PathBuf, FxHashMap<Box<str>, Box<str>>)>,
+    zones: Option<LandUse>,
     /// Whether the list's ends are zones already, though its other places are not.
     has_zoned_ends: bool,
     parking: Column,
@@ -26,7 +28,11 @@ impl Places {
         let has_zoned_ends =
             table.heading(ends[0]).contains("taz") && table.headings().any(|it| it == "origin");
         let (name, parking) = (file_name(path), table.column(names("parking zone")));
-        let zones = if has_zoned_ends && parking.is_none() { None } else { zones_beside(path, notes)? };
+        let zones = if has_zoned_ends && parking.is_none() {
+            None
+        } else {
+            zones_beside(path, has_zoned_ends, notes)?
+        };
         let Some(at) = parking else { return Ok(Self { zones, has_zoned_ends, ..Self::default() }) };
         let label = table.label(at);
         notes
@@ -126,8 +132,8 @@ fn parked_before(path: &Path, parking: usize) -> Result<FxHashMap<u64, Box<str>>
     Ok(on_one_tour.filter_map(|pair| Some((pair[1].2, pair[0].3.clone()?))).collect())
 }
 
-/// `None` if the model has no micro-zones.
-fn zones_beside(trips: &Path, notes: &mut Notes) -> Result<Option<(PathBuf, FxHashMap<Box<str>, Box<str>>)>> {
+/// `None` if the model has no micro-zones, unless even that `is_needed`.
+fn zones_beside(trips: &Path, is_needed: bool, notes: &mut Notes) -> Result<Option<LandUse>> {
     const KEYS: &[&str] = &["zone_id", "maz", "taz"];
     let Some(path) = beside(trips, "land_use") else { return Ok(None) };
     let mut table = Table::open(&path, KEYS, Some(DecimalMark::Point))?;
@@ -149,7 +155,7 @@ fn zones_beside(trips: &Path, notes: &mut Notes) -> Result<Option<(PathBuf, FxHa
     })?;
     notes.mark_read(&path);
     if zones.iter().all(|(place, zone)| place == zone) {
-        return Ok(None);
+        return Ok(is_needed.then_some((path, zones)));
     }
     notes.reading.lines.push(format!(
         "in {}, `{}` as the zone of each micro-zone",
