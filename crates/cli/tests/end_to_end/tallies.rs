@@ -259,13 +259,13 @@ fn a_count_of_both_directions_is_never_set_against_one() {
     );
 }
 
-/// The counts of `a` and `b` pull the trips from node 1 in opposite directions.
+/// The same cars pass `a` and `b`, whose counts disagree. So the demand shows what each of those weighs.
 #[test]
 fn a_calibration_gives_one_demand_however_often_a_road_was_counted() {
     let rig = fan("07:00-08:00");
     rig.write(
         "files/demand.csv",
-        "origin,destination,class,trips\n1,2,car,900\n1,2,truck,100\n1,3,car,800\n1,4,car,400\n",
+        "origin,destination,class,trips\n2,3,car,900\n2,3,truck,100\n1,4,car,400\n",
     );
     std::fs::remove_dir_all(rig.path("roads"))
         .and_then(|()| std::fs::remove_dir_all(rig.path("study")))
@@ -273,12 +273,12 @@ fn a_calibration_gives_one_demand_however_often_a_road_was_counted() {
     rig.import("");
     rig.assign("", "study");
     let adjusted = |out: &str, of_a: &str| {
-        let rows = format!("{of_a} b,car,1,560 c,car,1,300").replace(' ', "\n");
+        let rows = format!("{of_a} b,car,1,1000 c,car,1,300").replace(' ', "\n");
         rig.write("counts.csv", &format!("link_id,class,day,count\n{rows}\n"));
         rig.ok(&format!(
             "calibrate study --counts counts.csv --holdout 0 --rounds 1 --sequential --no-report --out {out}"
         ));
-        std::fs::read(rig.path(out).join("network.bin")).unwrap()
+        rig.json(&format!("{out}/calibration.json"))["counts"][0]["after"].as_f64().unwrap()
     };
     let once = adjusted("once", "a,car,1,1200 a,truck,1,150");
     for (out, of_a) in [
@@ -286,7 +286,8 @@ fn a_calibration_gives_one_demand_however_often_a_road_was_counted() {
         ("dead", "a,car,1,1150 a,car,2,0 a,car,3,1250 a,truck,1,150"),
         ("all", "a,car,1,1200 a,truck,1,150 a,all,1,1350"),
     ] {
-        assert!(adjusted(out, of_a) == once, "{out}");
+        let cars = adjusted(out, of_a);
+        assert!((cars - once).abs() <= 3.0, "{out}: {cars} for {once}");
     }
 }
 

@@ -157,6 +157,7 @@ impl<Row: Ord + Copy> Sums<Row> {
                     let doubt = format!("`{name}` seems to {verb} `{}`, but is not their sum", names(parts));
                     // A period has all the trips of its peak hour, and more.
                     let has_more = matches!(claim, Claim::Spanning { is_filled: false, .. })
+                        && parts.len() == 1
                         && self.may_hold(whole, parts)
                         && parts.iter().all(|&part| !entries[part].is_stated);
                     for &spare in if has_more { parts } else { std::slice::from_ref(&whole) } {

@@ -193,3 +193,15 @@ fn shared_rides_are_asked_about_wherever_they_may_be_persons() {
         40
     );
 }
+
+#[test]
+fn a_rate_of_zero_leaves_a_household_out_unless_all_have_it() {
+    let with_rates = |rates: &str| {
+        listing(star(0), &[(7, "DRIVEALONE"); 2])
+            .with("households.csv", format!("household_id,sample_rate\n{rates}"))
+            .import(&[])
+    };
+    assert_eq!(with_rates("1,0.0\n2,0.25\n").summary.trips, 4);
+    let import = with_rates("1,0.0\n2,0.0\n");
+    assert!(import.summary.trips == 2 && import.has_note("is taken to have every household's trips"));
+}

@@ -36,9 +36,17 @@ impl Companions {
         }
         let (name, mut own) = (file_name(path), Self { exist: true, ..Self::default() });
         if !names("sample_rate").iter().any(|name| has(table, name)) && has(table, "household_id") {
-            let is_a_share = |rate| rate > 0.0 && rate <= 1.0;
+            let is_a_share = |rate| rate <= 1.0;
             own.rates =
                 Lookup::read(path, "households", &["household_id"], "sample_rate", is_a_share, table, notes)?;
+            // ActivitySim rounds the rate of a tiny sample to 0. Beside other rates, that leaves a household out.
+            own.rates.take_if(|rates| rates.figures.values().all(|&rate| rate == 0.0));
+            let zeros = own
+                .rates
+                .iter_mut()
+                .flat_map(|rates| rates.figures.values_mut())
+                .filter(|rate| **rate == 0.0);
+            zeros.for_each(|rate| *rate = f64::INFINITY);
             match &own.rates {
                 Some(rates) if is_multiplied && rates.figures.values().any(|&rate| rate < 1.0) => {
                     return Err(Place::whole(&rates.path).error(

@@ -216,7 +216,7 @@ impl<'a> Survey<'a> {
         if self.companions.exist {
             // Its other columns only describe the trips, unless they name a place.
             let names_a_place =
-                |at| ["taz", "maz", "zone", "park"].iter().any(|it| table.heading(Some(at)).contains(it));
+                |at| ["taz", "maz", "zone"].iter().any(|it| table.heading(Some(at)).contains(it));
             let describing = Vec::from_iter(table.unread_columns().filter(|&at| !names_a_place(at)));
             describing.into_iter().for_each(|at| _ = table.take(at));
         }
