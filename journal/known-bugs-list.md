@@ -142,7 +142,7 @@ The authors of this round's fixes named these, from reading.
 | Zeros in a period that is given only as a number make a project's table cover all times of that class | Listed |
 | With elastic demand, trips that a project connects are counted among the induced trips, under a warning | Listed |
 | With `--project-demand`, `measure` leaves a zone empty if trips are added at a node that it shares | A limit, since an empty figure says that it is not known |
-| The calibration's solver [still fits each row](tallying-counts.md#what-stays-by-rows) | Listed |
+| The calibration's solver fitted each row | [Mended](tallying-counts.md#what-a-calibration-fits) |
 | While half of the list of hosts is too sick to simulate, a run at work keeps near copies. A full host counts as down for the distance | Listed |
 | Two commands with no known order merge as whole settings, so a priority can lose | Listed |
 | A freed piece cannot be put back if its agent dies just after the removal | Listed |
