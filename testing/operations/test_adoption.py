@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from collections import Counter
 
 import pytest
 from conftest import release, until
@@ -196,11 +197,15 @@ def test_a_command_for_a_finished_folder_keeps_its_runs_from_a_deletion_and_need
     cluster = site.cluster([0, 1]).start()
     site.run("example", "town")
     cluster.run("run", site.scenario(1), "--no-report", "--out", "single")
-    cluster.run("assign", "town/scenario.toml", "--iterations", 1, "--no-report", "--out", "study")
+    for study in ("study", "unmoved"):
+        cluster.run("assign", "town/scenario.toml", "--iterations", 1, "--no-report", "--out", study)
+    # As `mv` does between disks.
+    shutil.copytree(site.folder / "unmoved", site.folder / "moved")
+    shutil.rmtree(site.folder / "unmoved")
     wanted, own = set(cluster.states()), cluster.identity()
     unwanted = cluster.finished(2, end=SHORT)
     cluster.kill()
-    for folder in ("single", "study"):
+    for folder in ("single", "study", "moved"):
         assert "may not have been told" in site.run(*command, folder).stderr
 
     away = site.cluster([0, 1], *site.etcd()).start()
@@ -210,10 +215,53 @@ def test_a_command_for_a_finished_folder_keeps_its_runs_from_a_deletion_and_need
     away.kill()
 
     assert set(cluster.start().states()) == wanted | {unwanted}
-    for folder in ("single", "study"):
+    for folder in ("single", "study", "moved"):
         until("the cluster to be told", lambda it=folder: "told" not in site.run(*command, it).stderr)
     cluster.run("adopt", "--from", origin)
     assert len(wanted) > 1 and set(cluster.states()) == wanted
+
+
+def test_a_copy_of_a_study_changes_no_run_of_the_original_whose_copies_all_change_together(site):
+    cluster = site.cluster(HOSTS).start()
+    site.run("example", "town")
+    cluster.run("assign", "town/scenario.toml", "--iterations", 1, "--no-report", "--out", "study")
+    site.run("cancel", "study")
+
+    def heads():
+        return {run: until("a ticket", lambda run=run: (it := cluster.ask(f"/runs/{run}/cancels"))[0] == 200 and int(it[1]) >> 32) for run in cluster.states()}
+
+    before = heads()
+    for copy, command in enumerate([["cancel"], ["resume", "--no-report"], ["resume", "--no-report", "--copies", 3]]):
+        shutil.copytree(site.folder / "study", site.folder / f"copy{copy}")
+        site.run(*command, f"copy{copy}")
+    assert heads() == before
+
+    site.run("resume", "study", "--no-report", "--copies", 3)
+    for run in before:
+        until("three copies", lambda run=run: len(list(site.folder.glob(f"d?/saved/{run}*.scenario"))) == 3, 20)
+        parts = Counter(it.name for it in site.folder.glob(f"d?/saved/{run}*.parquet"))
+        assert set(parts.values()) <= {3}
+
+
+def test_a_study_frees_the_runs_that_are_adopted_after_it_has_gone_on_without_them(site):
+    hold = site.folder / "hold"
+    hold.write_text("002-loading")
+    site.environment["TIDEWARP_HOLD"] = str(hold)
+    old = site.cluster([0, 1]).start()
+    site.run("example", "town")
+    study = site.spawn("study", "assign", "town/scenario.toml", "--iterations", 3, "--gap", 0, "--no-report", "--out", "study", "--cluster", old.url())
+    until("the hold", lambda: "Held at" in (site.folder / "study.log").read_text())
+    study.kill()
+    left, origin = set(old.states()), old.identity()
+    old.kill()
+    hold.unlink()
+
+    cluster = site.cluster([1, 0], "--keep", "1s").start()
+    cluster.run("resume", "study", "--no-report")
+    cluster.run("adopt", "--from", origin)
+    assert left & set(cluster.states())
+    site.run("resume", "study", "--no-report")
+    until("every run to go", lambda: not cluster.states(), 30)
 
 
 @pytest.mark.parametrize("disks", [[0], [0, 1]])

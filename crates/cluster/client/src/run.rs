@@ -161,8 +161,13 @@ impl Run {
         self.post("/resume", &Resumption { settings: Some(settings), recompute, dead: dead.into() }).await
     }
 
-    /// Shows that the run is still wanted, so that no deletion which is adopted later holds for it. One that has stopped is resumed.
+    /// Shows that the run is still wanted, so that no deletion which is adopted later holds for it. It changes nothing else.
     pub async fn remind(&self) -> Result<(), Error> {
+        self.post("/remind", &()).await
+    }
+
+    /// The same, but a run that has stopped or been cancelled is resumed.
+    pub async fn remind_or_resume(&self) -> Result<(), Error> {
         // A ticket that quotes no command gets a resumption taken only if there is nothing to do, and then it needs no epoch.
         let path = format!("/resume?after={}", RandomState::new().hash_one(self.id) as u32);
         match self.command(Method::POST, &path, "application/json", Bytes::new()).await {

@@ -48,7 +48,7 @@ impl Coordinator {
             }
             Command::Retire(machines) => {
                 let result = self.retire(&machines);
-                return self.answers.push((self.record.revision, request, result));
+                return self.answer(request, result);
             }
             Command::Submit { history, scenario, mut settings, leaves_copies, first_tried_under, after } => {
                 if leaves_copies && self.roster.known().count() > MOST_MACHINES_FOR_TWO_COPIES {
@@ -71,6 +71,10 @@ impl Coordinator {
                 let id = after.id_for(&Resumption { patch: &patch, recompute });
                 let accepted = self.resume(now, run, (after, id), Intent::Resume { patch, recompute });
                 (run, accepted.inspect(|_| self.remind(run, id)))
+            }
+            Command::Remind { run, after } => {
+                let accepted = self.known(run).map(|_| Accepted::AwaitsDisks(Kind::Reminder));
+                (run, accepted.inspect(|_| self.remind(run, after.id_for(&run))))
             }
             Command::Cancel { run, reason, after } => (run, self.cancel(run, after, &reason, outbox)),
             Command::Delete { run, after } => {

@@ -31,6 +31,7 @@ pub struct Confirmation {
 pub enum Kind {
     Submission,
     Resumption,
+    Reminder,
     Cancel,
     Deletion,
 }
@@ -157,6 +158,7 @@ impl Coordinator {
         }
         let what = match kind {
             Kind::Submission | Kind::Resumption => "the run is",
+            Kind::Reminder => "the reminder is",
             Kind::Cancel => "the run has ended, but the cancel is",
             Kind::Deletion => "the deletion has begun, but is",
         };

@@ -744,13 +744,15 @@ impl Coordinator {
         }
     }
 
-    /// A final answer that a successor could have made untrue waits for a write, which shows that there is none.
     fn refuse(&mut self, request: u64, refusal: Refusal) {
-        match refusal {
-            Refusal::NotCoordinator | Refusal::NotYet(_) | Refusal::BadInput(_) | Refusal::Deleted(_) => {}
-            Refusal::OtherScenario(run) if self.record.entry(run).is_some() => {}
-            _ => _ = self.record.change(),
+        self.answer(request, Err(refusal));
+    }
+
+    /// A final answer waits for a write, which shows that this coordinator was still in office when the request came.
+    fn answer(&mut self, request: u64, result: Result<(), Refusal>) {
+        if !matches!(result, Err(Refusal::NotCoordinator | Refusal::NotYet(_))) {
+            self.record.change();
         }
-        self.answers.push((self.record.revision, request, Err(refusal)));
+        self.answers.push((self.record.revision, request, result));
     }
 }

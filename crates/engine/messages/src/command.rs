@@ -35,6 +35,12 @@ pub enum Command {
         /// From before the client first sent this. It is refused if it would undo a command that has come since.
         after: Ticket,
     },
+    /// Shows that a run is still wanted, whatever its state, and changes nothing else.
+    Remind {
+        run: RunId,
+        /// It only tells this reminder from others.
+        after: Ticket,
+    },
     Cancel {
         run: RunId,
         reason: String,

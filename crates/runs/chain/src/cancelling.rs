@@ -96,8 +96,8 @@ impl Chain<'_> {
             sleep(FOLDER_INTERVAL);
         }
         if Self::has_finished_in(folder)? {
-            let own = Record::load(folder)?.own_left_with_agents(folder);
-            remind(&Self::request_of(folder)?.engine, access, &own, Reminder::Cancel { reason });
+            let reminders = Record::load(folder)?.reminders(folder, Reminder::Cancel { reason })?;
+            remind(&Self::request_of(folder)?.engine, access, &reminders);
             return Ok("The work had already finished.".into());
         }
         // A command that was killed, or had lost touch, has left its runs going.

@@ -8,7 +8,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
-use tidewarp_checkpoint::{HistoryId, Outcome};
+use tidewarp_checkpoint::{HistoryId, Outcome, RunId};
 use tidewarp_client::Error;
 use tidewarp_model::Scenario;
 use tidewarp_results::Folder;
@@ -38,6 +38,24 @@ impl Record {
         Ok(is_copy)
     }
 
+    /// The runs that it has left with the agents: its own, and those that another folder may need.
+    pub(crate) fn own_and_shared(&self, folder: &Folder) -> anyhow::Result<(Vec<RunId>, Vec<RunId>)> {
+        let (left, is_copy) = (self.left_with_agents(folder), self.is_copied_to(folder)?);
+        let left = left.iter().flat_map(|id| id.parse::<RunId>());
+        Ok(left.partition(|id| !is_copy && !self.shared.contains(&id.to_string())))
+    }
+
+    /// What shows that each of those is still wanted. A copy cannot be told from a folder that was moved to another disk.
+    pub(crate) fn reminders<'a>(
+        &self,
+        folder: &Folder,
+        for_own: Reminder<'a>,
+    ) -> anyhow::Result<Vec<(RunId, Reminder<'a>)>> {
+        let (own, shared) = self.own_and_shared(folder)?;
+        let shared = shared.into_iter().map(|id| (id, Reminder::Plain));
+        Ok(own.into_iter().map(|id| (id, for_own)).chain(shared).collect())
+    }
+
     pub(crate) fn may_delete(&self, id: &str) -> bool {
         !self.shared.contains(id) && !self.perhaps_shared.contains(id)
     }
@@ -64,6 +82,7 @@ impl Chain<'_> {
                 self.unconfirmed.iter().cloned().chain(record.begun.values().map(ToString::to_string));
             if record.is_copied_to(&self.folder)? {
                 record.shared.extend(earlier);
+                record.missing.clear();
             } else if record.home.is_none() {
                 record.perhaps_shared.extend(earlier);
             }
@@ -130,6 +149,9 @@ impl Chain<'_> {
             return Ok(());
         }
         let found = self.cluster()?.find(held.parse()?, &self.interrupt)?;
+        if matches!(found, Found::Nothing) {
+            self.note_missing(&held);
+        }
         let entry = &mut self.record.runs[position];
         let is_there = found.has_finished_with(&entry.run.digest);
         match entry.place.hash() {
@@ -145,9 +167,15 @@ impl Chain<'_> {
 
     /// For its own finished runs that the agents still keep.
     pub(crate) fn set_copies(&self) -> anyhow::Result<()> {
-        let own = self.record.runs.iter().filter(|entry| !self.record.shared.contains(entry.held_id()));
-        for entry in own.filter(|entry| entry.place.is_with_agents()) {
-            let (cluster, id) = (self.cluster()?, entry.held_id().parse()?);
+        let (own, shared) = self.record.own_and_shared(&self.folder)?;
+        if !shared.is_empty() {
+            note(format_args!(
+                "warning: --copies is not sent for the {} runs that this folder had when it was copied, since they are the original's",
+                shared.len()
+            ));
+        }
+        for id in own {
+            let cluster = self.cluster()?;
             if !matches!(cluster.find(id, &self.interrupt)?, Found::Nothing) {
                 cluster.set_copies(id, &self.interrupt).map_err(from_client)?;
             }
@@ -161,7 +189,8 @@ impl Chain<'_> {
         if self.record.may_delete(id) {
             let delete = if self.unconfirmed.contains(id) { Cluster::call_off } else { Cluster::delete };
             match delete(self.cluster()?, id.parse()?, &self.interrupt) {
-                Ok(()) | Err(Error::NotFound(_)) => {}
+                Ok(()) => {}
+                Err(Error::NotFound(_)) => self.note_missing(id),
                 Err(refusal) if refusal.is_overtaken() => note_spared(id),
                 Err(_) => self.record.unwanted.push(id.into()),
             }
@@ -181,9 +210,10 @@ impl Chain<'_> {
                 self.record.unwanted.retain(|it| *it != id);
             }
         }
-        while let Some(id) = self.record.unwanted.last() {
+        while let Some(id) = &self.record.unwanted.last().cloned() {
             match self.cluster()?.call_off(id.parse()?, &self.interrupt) {
                 Ok(()) => {}
+                Err(Error::NotFound(_)) => self.note_missing(id),
                 Err(refusal) if refusal.is_overtaken() => note_spared(id),
                 Err(error) => {
                     note(format_args!(
@@ -197,19 +227,34 @@ impl Chain<'_> {
         Ok(())
     }
 
+    fn note_missing(&mut self, id: &str) {
+        if self.is_on_cluster() && self.record.may_delete(id) {
+            self.record.missing.insert(id.into());
+        }
+    }
+
     /// Leaves the last runs of a finished chain to its cluster's `--keep`. If an earlier command did, it says that they are still wanted.
     pub(crate) fn release_runs(&mut self) -> anyhow::Result<()> {
-        if !self.record.holds_runs {
-            let own = if self.is_new { Vec::new() } else { self.record.own_left_with_agents(&self.folder) };
-            remind(&self.request.engine, &self.access, &own, Reminder::Resumption);
+        let mut reminders = self.record.reminders(&self.folder, Reminder::Resumption)?;
+        // A release is a reminder too.
+        reminders
+            .retain(|(_, it)| !self.is_new && (!self.record.holds_runs || matches!(it, Reminder::Plain)));
+        let is_in_reach = remind(&self.request.engine, &self.access, &reminders);
+        let left = BTreeSet::from_iter(self.record.left_with_agents(&self.folder));
+        let mut held = &left & &self.record.missing;
+        if self.record.holds_runs {
+            held.extend(&(&left | &self.record.perhaps_shared) - &self.record.shared);
+            let begun = std::mem::take(&mut self.record.begun);
+            self.record.unwanted.extend(begun.values().map(ToString::to_string));
+        } else if !is_in_reach || self.record.missing.is_empty() {
             return Ok(());
         }
-        self.record.unwanted.extend(std::mem::take(&mut self.record.begun).values().map(ToString::to_string));
+        self.record.unwanted.extend(&std::mem::take(&mut self.record.missing) - &left);
         self.delete_unwanted()?;
-        let left = self.record.left_with_agents(&self.folder);
-        let left = BTreeSet::from_iter(left.iter().chain(&self.record.perhaps_shared));
-        let own = left.into_iter().filter(|&id| !self.record.shared.contains(id)).map(|id| id.parse());
-        self.cluster()?.release(own.collect::<Result<_, _>>()?, &self.interrupt)?;
+        let held = held.iter().map(|id| id.parse()).collect::<Result<_, _>>()?;
+        for id in self.cluster()?.release(held, &self.interrupt)? {
+            self.note_missing(&id.to_string());
+        }
         self.record.holds_runs = !self.record.unwanted.is_empty();
         self.save()
     }

@@ -77,6 +77,9 @@ pub struct Record {
     /// The ids of runs that are yet to be deleted from the agents.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unwanted: Vec<String>,
+    /// The ids of its own runs that the cluster did not know when they were to be freed. `adopt` may yet bring them, with their holds.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub missing: BTreeSet<String>,
     /// Whether a cluster may be keeping runs from its `--keep` for this chain.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub holds_runs: bool,
@@ -180,12 +183,6 @@ impl Record {
     pub fn left_with_agents(&self, chain: &Folder) -> Vec<String> {
         let is_left = |it: &&Entry| it.place.is_with_agents() || has_results(chain, it.name.as_ref());
         self.runs.iter().filter(is_left).map(|it| it.held_id().into()).collect()
-    }
-
-    /// Without those that it shares with another folder.
-    pub fn own_left_with_agents(&self, chain: &Folder) -> Vec<RunId> {
-        let left = self.left_with_agents(chain);
-        left.iter().filter(|&id| !self.shared.contains(id)).flat_map(|id| id.parse()).collect()
     }
 
     /// The unfinished runs that may have been submitted. Each has a folder of its name from before then.

@@ -36,8 +36,8 @@ pub fn cancel(options: &Options) -> anyhow::Result<()> {
             Some(Outcome::Stopped(run)) => format!("Run {run} is no longer running. What it saved is kept."),
             Some(Outcome::HadEnded(folder)) => {
                 let (engine, reason) = (Request::load(&folder)?.engine, &options.reason);
-                let runs = Vec::from_iter(engine.job().map(|job| job.run));
-                remind(&engine, options.target.access(), &runs, Reminder::Cancel { reason });
+                let runs = Vec::from_iter(engine.job().map(|job| (job.run, Reminder::Cancel { reason })));
+                remind(&engine, options.target.access(), &runs);
                 "The run had already ended.".into()
             }
             None => {

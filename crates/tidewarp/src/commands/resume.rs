@@ -132,13 +132,11 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
     if whole.is_some() {
         options.check_finished(&request.engine)?;
     }
-    let runs = Vec::from_iter(request.engine.job().map(|job| job.run));
+    let runs = Vec::from_iter(request.engine.job().map(|job| (job.run, Reminder::Resumption)));
     // A script may repeat its options long after the folder has left its cluster.
     let repeats_copies =
         is_on_cluster && options.engine.copies.is_some_and(|it| request.engine.copies() == Some(it));
-    let is_far = whole.is_some()
-        && repeats_copies
-        && !remind(&request.engine, &options.access, &runs, Reminder::Resumption);
+    let is_far = whole.is_some() && repeats_copies && !remind(&request.engine, &options.access, &runs);
     if is_far {
         note(
             "warning: --copies was not sent, so the cluster may have another number than the folder records",
@@ -189,7 +187,7 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
         }
         let has_the_run = has_new_copies
             || options.recompute && is_on_cluster
-            || !is_far && remind(&request.engine, &options.access, &runs, Reminder::Resumption);
+            || !is_far && remind(&request.engine, &options.access, &runs);
         if has_the_run && (has_new_copies || !options.access.cluster.is_empty()) {
             request.save(&folder, models)?;
         }

@@ -22,7 +22,7 @@ impl World<'_> {
     pub(super) fn check_acknowledgement(&mut self, command: &Command) {
         let run = match *command {
             Command::Submit { history, .. } => history.run,
-            Command::Resume { run, .. } | Command::Cancel { run, .. } => run,
+            Command::Resume { run, .. } | Command::Remind { run, .. } | Command::Cancel { run, .. } => run,
             Command::Delete { .. } | Command::AdoptDeletion(_) => unreachable!("a deletion is checked apart"),
             Command::Retire(_) => unreachable!("it is sent until the census shows it"),
         };

@@ -62,7 +62,9 @@ fn ticket_of(command: &Command) -> Option<Ticket> {
     match *command {
         Command::Cancel { after, .. } | Command::Resume { after, .. } => Some(after),
         Command::Submit { after, .. } => after,
-        Command::Delete { .. } | Command::AdoptDeletion(_) | Command::Retire(_) => None,
+        Command::Remind { .. } | Command::Delete { .. } | Command::AdoptDeletion(_) | Command::Retire(_) => {
+            None
+        }
     }
 }
 
@@ -225,6 +227,7 @@ impl World<'_> {
             }),
             Command::Submit { .. }
             | Command::Delete { .. }
+            | Command::Remind { .. }
             | Command::AdoptDeletion(_)
             | Command::Retire(_) => item.entry().is_some(),
         }

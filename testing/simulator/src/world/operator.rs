@@ -268,6 +268,7 @@ impl World<'_> {
             Command::Resume { recompute: true, .. } => "recompute",
             Command::Cancel { .. } => "cancel",
             Command::Delete { .. } | Command::AdoptDeletion(_) => "delete",
+            Command::Remind { .. } => "remind",
             Command::Retire(_) => "retire",
         };
         self.narrate(format_args!("request {request} to m{}: {what}", life.machine));

@@ -128,6 +128,16 @@ pub(super) async fn resume(
     api.command(Command::Resume { run, settings, recompute, dead, after }, &request).await
 }
 
+pub(super) async fn remind(
+    State(api): Shared,
+    Run(run): Run,
+    dating: Dating,
+    mut request: BufferedRequest,
+) -> Result<Response, Failure> {
+    let after = api.ticket(run, dating, &mut request, Undoing::Nothing).await?;
+    api.command(Command::Remind { run, after }, &request).await
+}
+
 /// Tries until the answer is not 503, or the search for a coordinator has lasted too long. An attempt may end it with no answer.
 async fn search<F>(request: &BufferedRequest, attempt: impl Fn() -> F) -> Option<Response>
 where

@@ -24,12 +24,13 @@ pub(super) enum Dating {
     AtLeast(Date),
 }
 
-/// The commands that can undo another.
+/// The kinds of command, by what they can undo.
 #[derive(Clone, Copy)]
 pub(super) enum Undoing {
     Cancel,
     Resumption,
     Deletion,
+    Nothing,
 }
 
 impl Dating {
@@ -97,6 +98,7 @@ impl Api {
         let undoes_none = match command {
             Undoing::Cancel => follows_heads || decisions.cancel().is_some(),
             Undoing::Resumption => follows_heads,
+            Undoing::Nothing => true,
             // It would also undo a submission or a reminder, and those have no dates of their own.
             Undoing::Deletion => follows_heads && record.last_change_at_rest(run).is_none_or(came_first),
         };

@@ -113,6 +113,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}/cancel", post(commands::cancel))
         .route("/runs/{run}/cancels", get(dating::cancels))
         .route("/runs/{run}/resume", post(commands::resume))
+        .route("/runs/{run}/remind", post(commands::remind))
         .route("/runs/{run}/holders", get(results::holders))
         .route("/runs/{run}/manifest", get(results::manifest))
         .route("/runs/{run}/manifests/{id}", get(results::manifest_on_disk))

@@ -139,7 +139,10 @@ impl Api {
             }
         };
         let failure = |error: &dyn std::fmt::Display| {
-            Failure::unsure(format!("the coordinator, {coordinator}: {error}"))
+            // A lost coordinator stays named for as long as etcd cannot name another.
+            Failure::unsure(
+                self.context.coordination.explain(format!("the coordinator, {coordinator}: {error}")),
+            )
         };
         tokio::select! {
             response = self.ask(&self.pools.passing_on, &coordinator, request) => match response {

@@ -17,11 +17,11 @@ const NO_COORDINATOR: &str = "this agent knows no coordinator";
 
 pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
     let is_short = api.context.room.borrow().is_some_and(|room| room.is_short());
-    let look = move |agent: &Agent| match (agent.is_led(), agent.obstacle()) {
-        (true, _) if is_short => Ok("ok, but its disk is nearly full"),
-        (true, _) => Ok("ok"),
-        (false, Some(obstacle)) => Err(Failure::unsure(obstacle)),
-        (false, None) => Err(Failure::unsure(NO_COORDINATOR)),
+    let look = move |agent: &Agent| match agent.is_led() {
+        true if is_short => Ok("ok, but its disk is nearly full"),
+        true => Ok("ok"),
+        // Anyone may ask, so the reason is left to requests that have the token.
+        false => Err(Failure::unsure(NO_COORDINATOR)),
     };
     api.context.agent.inspect(look).await
 }

@@ -533,3 +533,42 @@ fn a_guest_is_drained_only_once_most_hosts_have_saved_that_it_leaves() {
     }
     assert_eq!(coordinator.judge_drain(now, &guest), Some(DrainVerdict::Drained));
 }
+
+#[test]
+fn every_final_answer_waits_for_a_write_that_was_made_after_its_request() {
+    let HistoryId { run, scenario } = HISTORY;
+    let mut rival = submission(None);
+    if let Command::Submit { history, .. } = &mut rival {
+        history.scenario = scenario + 1;
+    }
+    let requests = [
+        (true, resumption(None, at_first())),
+        (true, cancel(run, at_first())),
+        (true, submission(None)),
+        (true, Command::Remind { run, after: at_first() }),
+        (false, rival),
+        (false, resumption(Some(0), at_first())),
+        (false, Command::Retire(vec!["stranger".into()])),
+    ];
+    for (is_deleted, command) in requests {
+        let mut here = coordinator(cancelled());
+        if is_deleted {
+            let deletion = deletion(&here);
+            refusal(&mut here, deletion);
+        }
+        let written = here.record.revision;
+        let (awaited, refused) = refusal(&mut here, command).unwrap();
+        assert!(awaited > written && !matches!(refused, Refusal::NotYet(_)), "{refused}");
+    }
+}
+
+#[test]
+fn a_reminder_keeps_a_cancelled_run_from_a_deletion_and_leaves_it_cancelled() {
+    let (mut here, run) = (coordinator(Outcome::Running), HISTORY.run);
+    refusal(&mut here, cancel(run, at_first()));
+    let (before, seen) = (here.record.entry(run).unwrap().clone(), ticket(&here, 1));
+    assert_eq!(refusal(&mut here, Command::Remind { run, after: seen }), None);
+    let after = here.record.entry(run).unwrap();
+    assert!(!Witness::of(&before).covers(after));
+    assert_eq!((&after.outcome, after.decisions.heads()), (&before.outcome, seen.heads()));
+}

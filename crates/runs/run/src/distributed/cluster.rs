@@ -151,8 +151,8 @@ impl Cluster {
         }
     }
 
-    /// Leaves finished runs to the agents' `--keep`, unless they are gone already.
-    pub fn release(&self, ids: Vec<RunId>, interrupt: &Interrupt) -> Result<(), Error> {
+    /// Leaves finished runs to the agents' `--keep`, unless they are deleted already. Gives those that the agents have never had.
+    pub fn release(&self, ids: Vec<RunId>, interrupt: &Interrupt) -> Result<Vec<RunId>, Error> {
         let release = |id| async move {
             let run = Run { agents: self.agents.clone(), id };
             match run.status().await {
@@ -160,16 +160,15 @@ impl Cluster {
                     if run.manifest().await?.is_of_an_earlier_study() {
                         run.set_held(true).await?;
                     }
-                    run.set_held(false).await
+                    run.set_held(false).await.map(|()| None)
                 }
-                Ok(_) | Err(Error::NotFound(_)) => Ok(()),
+                Ok(_) => Ok(None),
+                Err(error @ Error::NotFound(_)) => Ok((!run.is_deleted_by(&error)).then_some(id)),
                 Err(error) => Err(error),
             }
         };
-        self.run_errand(
-            stream::iter(ids).map(Ok).try_for_each_concurrent(RELEASES_AT_ONCE, release),
-            interrupt,
-        )
+        let answers = stream::iter(ids).map(release).buffer_unordered(RELEASES_AT_ONCE);
+        Ok(self.run_errand(answers.try_collect::<Vec<_>>(), interrupt)?.into_iter().flatten().collect())
     }
 
     /// Starts or resumes a run, and stays with it to its end.
@@ -262,14 +261,14 @@ impl Cluster {
         self.run_errand(async { run.delete(&run.ticket().await?).await }, interrupt)
     }
 
-    /// Deletes a run that may be going on, or may never have been submitted.
+    /// Deletes a run that may be going on. It fails with [`Error::NotFound`] only if the agents have never had it.
     pub fn call_off(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
         let run = Run { agents: self.agents.clone(), id };
         let errand = async {
             // A repeated deletion would wait for as many disks as the run once had copies.
             match run.status().await {
-                Err(Error::NotFound(_)) => return Ok(()),
-                Err(error @ Error::Unanswered(_)) => return Err(error),
+                Err(error) if run.is_deleted_by(&error) => return Ok(()),
+                Err(error @ (Error::NotFound(_) | Error::Unanswered(_))) => return Err(error),
                 _ => {}
             }
             match run.cancel("it is no longer needed").await {

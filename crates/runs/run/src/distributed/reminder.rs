@@ -23,13 +23,17 @@ const MOST_AT_ONCE: usize = 8;
 /// The command that shows a run to be wanted.
 #[derive(Clone, Copy)]
 pub enum Reminder<'a> {
+    /// For a run that may be another folder's.
+    Plain,
     Resumption,
-    Cancel { reason: &'a str },
+    Cancel {
+        reason: &'a str,
+    },
 }
 
 /// Tells the runs' cluster, if they had one, that they are still wanted, and says whether it has shown that it has any of them.
 /// The folder needs no cluster, so a failure is only a warning.
-pub fn remind(engine: &Engine, access: &Access, runs: &[RunId], reminder: Reminder) -> bool {
+pub fn remind(engine: &Engine, access: &Access, runs: &[(RunId, Reminder)]) -> bool {
     let (Engine::Cluster { urls, known, credentials, .. }, [_, ..]) = (engine, runs) else { return false };
     let errand = async {
         let (urls, credentials) =
@@ -39,11 +43,12 @@ pub fn remind(engine: &Engine, access: &Access, runs: &[RunId], reminder: Remind
         let named = access.cluster_agents(&urls, &credentials)?;
         let search = select_ok([agents, &named].map(|it| Box::pin(it.agent())));
         timeout(TIME_TO_BE_FOUND, search).await.ok().context("no agent answers")??;
-        let remind = |id| async move {
+        let remind = |(id, reminder)| async move {
             let run = Run { agents: agents.clone(), id };
             let command = async {
                 match reminder {
-                    Reminder::Resumption => run.remind().await,
+                    Reminder::Plain => run.remind().await,
+                    Reminder::Resumption => run.remind_or_resume().await,
                     Reminder::Cancel { reason } => run.cancel(reason).await,
                 }
             };
