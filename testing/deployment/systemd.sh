@@ -10,4 +10,6 @@ sed -n '/^```ini/,/^```$/{/^```/d; s|/usr/local/bin/tidewarp|'"$(realpath "$TIDE
 complaints="$(systemd-analyze verify "$folder/tidewarp.service" 2>&1)" && [ -z "$complaints" ] ||
     { echo "$complaints" >&2; exit 1; }
 grep -qx KillMode=mixed "$folder/tidewarp.service" || { echo "A stop would signal the workers too." >&2; exit 1; }
+"$TIDEWARP" agent --no-such-option 2>/dev/null || refused=$?
+grep -qx "RestartPreventExitStatus=$refused" "$folder/tidewarp.service" || { echo "A refused agent would restart for ever." >&2; exit 1; }
 echo "The unit is sound."

@@ -77,12 +77,12 @@ class Site:
             self.processes.append(subprocess.Popen([program, *map(str, words)], **options))
         return self.processes[-1]
 
-    def etcd(self):
-        clients, peers = (f"http://{self.network}.200:{port}" for port in (2379, 2380))
+    def etcd(self, machine=200, *more):
+        clients, peers = (f"http://{self.network}.{machine}:{port}" for port in (2379, 2380))
         urls = {"listen-client": clients, "advertise-client": clients}
         urls |= {"listen-peer": peers, "initial-advertise-peer": peers}
         options = [f"--{name}-urls={url}" for name, url in urls.items()]
-        self.spawn("etcd", *options, f"--initial-cluster=default={peers}", program=ETCD)
+        self.spawn("etcd", *options, f"--initial-cluster=default={peers}", *more, program=ETCD)
         return ["--etcd", clients]
 
     def rows(self, seed):

@@ -172,3 +172,32 @@ def test_a_resume_reaches_the_cluster_that_adopted_its_run_though_an_old_host_is
     cluster.run("adopt", "--from", origin)
     with socket.create_server((site.address(2).split(":")[0], 7400)):
         until("the cluster to be told", lambda: "told" not in site.run("resume", "out", "--no-report").stderr, 60)
+
+
+@pytest.mark.parametrize("lost", ["manifest", "all", "part"])
+def test_a_backup_is_called_needless_only_once_the_cluster_has_what_it_had_lost(site, lost):
+    cluster = site.cluster([0, 1]).start()
+    run, own = cluster.finished(1, patience={"secs": 1, "nanos": 0}), cluster.identity()
+    cluster.kill()
+    for machine in cluster.hosts:
+        shutil.copytree(site.folder / f"d{machine}/saved", site.folder / f"backup{machine}")
+    # That gives it another manifest.
+    assert cluster.start().order(f"/runs/{run}/resume", "POST", {"settings": {"held": True}}) == 204
+    cluster.kill()
+    for file in site.folder.glob(f"d?/saved/{run}*"):
+        if lost == "part" and file.suffix == ".parquet":
+            file.write_bytes(bytes(file.stat().st_size))
+        elif lost == "all" or file.suffix == f".{lost}":
+            file.unlink()
+    if lost != "part":
+        cluster.start()
+        until("the loss", lambda: cluster.status(run).get("state") == "stopped")
+        cluster.kill()
+    for machine in cluster.hosts:
+        (site.folder / f"backup{machine}").rename(site.folder / f"d{machine}/saved-{own}")
+    assert "is here already" in cluster.start().run("adopt", "--from", own).stdout + cluster.run("adopt").stdout
+    cluster.kill()
+    for machine in cluster.hosts:
+        shutil.rmtree(site.folder / f"d{machine}/saved-{own}")
+    assert cluster.start().order(f"/runs/{run}/resume", "POST", {}) == 204
+    assert cluster.gives(run, 1)

@@ -75,7 +75,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let home = (!is_local).then(|| Home::open(volume.clone(), line).map(Arc::new)).transpose();
     let home =
         home.map_err(|error| if error.is::<WrongLine>() { error } else { error.context(UNREADABLE) })?;
-    let coordination = Arc::new(Coordination::start(&options, &identity, &credentials)?);
+    let coordination = Arc::new(Coordination::start(&options, &identity, &credentials, home.as_ref())?);
     let disk: SharedStorage = match &home {
         Some(home) => home.clone(),
         None if options.follow_no_links => {
@@ -105,10 +105,16 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
             None => tracing::info!("this machine holds runs in another folder; `tidewarp runs` says more"),
         }
     }
+    // A new record awaits all of these.
+    let awaited = [&identity.address].into_iter().chain(identity.hosts.iter().take(5));
+    let awaited =
+        Vec::from_iter(awaited.chain(saved.catalog.catalog.guests()).chain(&identity.hosts).cloned());
     let config = AgentConfig {
         clock_origin: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
         cluster: home.as_ref().map(|_| line.cluster()),
-        is_original: home.as_ref().is_some_and(|home| home.is_original),
+        is_original: home
+            .as_ref()
+            .is_some_and(|home| home.is_original || home.had_hosts_among(&awaited, options.name_in_etcd())),
         address: identity.address.clone(),
         hosts: identity.hosts.clone(),
         incarnation: std::hash::RandomState::new().hash_one(Instant::now()),
@@ -131,6 +137,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         incarnation: config.incarnation,
         build: config.build,
         cluster: ClusterId(line.hash.0 ^ mix(line.shift()) ^ mix(0)),
+        etcd: None,
     };
     let unreadable_runs = PieceStore(&*disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
@@ -157,8 +164,14 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         .build()?;
 
     let (handle, inbox) = Handle::new(RealSpool::new(&options.data, options.memory.as_u64())?);
-    let links =
-        Links::new(greeting, handle.clone(), &credentials, main.handle().clone(), transfer.handle().clone());
+    let links = Links::new(
+        greeting,
+        Some(coordination.clone()),
+        handle.clone(),
+        &credentials,
+        main.handle().clone(),
+        transfer.handle().clone(),
+    );
     let position = identity.hosts.iter().position(|host| *host == identity.address).unwrap_or(0);
     let neighbours = tidewarp_messages::neighbours(&identity.hosts, position, 0);
     neighbours.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
@@ -223,6 +236,10 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     if home.is_some() {
         transfer.spawn(speed::remember(handle.clone(), options.data.clone(), config.cores));
     }
+    transfer.spawn(async move {
+        tracing::error!("{}", coordination.watch_etcd().await);
+        std::process::exit(WrongLine::EXIT_CODE)
+    });
     transfer.spawn(server.clone().look_for_leftovers());
     transfer.spawn(server.clone().attend_to_drains());
     let mut agent = Agent::new(config, saved, Duration::ZERO);

@@ -129,10 +129,20 @@ pub fn release_free_memory() {
     }
 }
 
-/// The memory of the machine, or of the control group if that has less. It is 0 if the system does not say.
+/// The memory of the machine, or of the control group or the Slurm job if that has less. It is 0 if the system does not say.
 pub fn machine_bytes() -> u64 {
     let total = bytes_in(&read_to_string("/proc/meminfo").unwrap_or_default(), "MemTotal:");
-    total.min(mounts::memory_limit().unwrap_or(u64::MAX))
+    [mounts::memory_limit(), slurm_bytes(|name| std::env::var(name).ok())]
+        .into_iter()
+        .flatten()
+        .fold(total, u64::min)
+}
+
+/// What the job was given on this node, which a site need not enforce. Slurm counts in MiB, and 0 stands for all.
+fn slurm_bytes(variable: impl Fn(&str) -> Option<String>) -> Option<u64> {
+    let number = |name| variable(name)?.parse::<u64>().ok();
+    let by_cores = || number("SLURM_MEM_PER_CPU")?.checked_mul(number("SLURM_CPUS_ON_NODE")?);
+    number("SLURM_MEM_PER_NODE").or_else(by_cores).filter(|&it| it > 0)?.checked_mul(1 << 20)
 }
 
 /// How many processes the system has killed for want of memory since it started, in any container.
@@ -144,4 +154,17 @@ pub fn kills_for_memory() -> u64 {
 fn bytes_in(report: &str, field: &str) -> u64 {
     let kibibytes = report.split_once(field).and_then(|(_, rest)| rest.split_whitespace().next());
     kibibytes.and_then(|number| number.parse::<u64>().ok()).unwrap_or(0) << 10
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_slurm_job_has_the_memory_that_it_asked_for() {
+        let bytes = |set: &[(&str, &str)]| {
+            super::slurm_bytes(|name| set.iter().find(|it| it.0 == name).map(|it| it.1.into()))
+        };
+        assert_eq!(bytes(&[("SLURM_MEM_PER_NODE", "2048"), ("SLURM_CPUS_ON_NODE", "4")]), Some(2 << 30));
+        assert_eq!(bytes(&[("SLURM_MEM_PER_CPU", "1024"), ("SLURM_CPUS_ON_NODE", "4")]), Some(4 << 30));
+        assert_eq!([bytes(&[("SLURM_MEM_PER_NODE", "0")]), bytes(&[])], [None; 2]);
+    }
 }

@@ -19,7 +19,7 @@ mod spares;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use etcd::client::{EtcdTls, History, Lack};
+pub use etcd::client::{EtcdCheck, EtcdTls, History, Lack};
 pub use etcd::driver::{Host, Supervision, SupervisionSettings, find_etcd};
 pub use etcd::supervisor;
 pub use register::{Register, Swap};

@@ -8,7 +8,7 @@ use tidewarp_process::Place;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use crate::etcd::client::{EtcdRegister, EtcdTls, History};
+use crate::etcd::client::{EtcdCheck, EtcdRegister, EtcdTls, History};
 use crate::file::FileRegister;
 use crate::{Error, Result};
 
@@ -55,6 +55,14 @@ impl Register {
         history: History,
     ) -> Result<Self> {
         Ok(Self::in_etcd(EtcdRegister::at_urls(urls, tls, cluster_name, history)?))
+    }
+
+    /// For a register that has not been cloned yet. Nothing is read from an etcd that fails the check, or written to it.
+    pub fn checked_by(mut self, check: EtcdCheck) -> Self {
+        if let Backend::Etcd(etcd) = &mut Arc::get_mut(&mut self.0).expect("it has no clone").backend {
+            etcd.check = Some(check);
+        }
+        self
     }
 
     pub(crate) fn in_etcd(etcd: EtcdRegister) -> Self {

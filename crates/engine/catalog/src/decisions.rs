@@ -15,11 +15,13 @@ use tidewarp_checkpoint::{Demand, Settings};
 use crate::old_cancels::OldCancels;
 use crate::{CommandId, Date, Heads, SavedSettings, Ticket};
 
+/// A run's entry keeps eight bytes for each, and must fit in the record.
+pub const MOST_COMMANDS: usize = 10_000;
 /// A cancel that is held up for more changes of settings than this is refused, and must be given again.
 const MOST_PASSED: usize = 8;
 /// Further cancels of a cancelled run go without their words, since the record must stay small.
 const MOST_REASONS: usize = 4;
-/// A run with so many commands notes no more reminders, so that a client which sends one every minute uses up nothing.
+/// A run with so many commands only counts further reminders, so that a client which sends one every minute uses up nothing.
 const MOST_FOR_REMINDERS: usize = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -43,7 +45,7 @@ struct Order {
     wish: Wish,
     /// Earlier heads, since which nothing has set the run going again. A cancel that quotes them undoes no command.
     passed: Vec<Heads>,
-    /// When it was entered. A submission has none, since it undoes nothing.
+    /// When it was entered, plus one for each reminder that was only counted. A submission has none, since it undoes nothing.
     date: Option<Date>,
 }
 
@@ -117,7 +119,9 @@ impl Decisions {
     }
 
     pub fn ticket(&self, random: u32) -> Ticket {
-        Ticket::with_tally(self.heads(), self.count(), random)
+        let dates = self.dates().fold(0, |sum: usize, it| sum.wrapping_add(it.0 as usize));
+        let counted = if self.notes_reminders() { 0 } else { dates };
+        Ticket::with_tally(self.heads(), self.count().wrapping_add(counted), random)
     }
 
     /// Whether no command has come since the ticket was made, not even a reminder.
@@ -205,7 +209,7 @@ impl Decisions {
     pub fn enter_wish_to_hold(&mut self, id: CommandId, is_to_be_held: bool) {
         let is_news = if is_to_be_held { self.is_held() != Some(true) } else { self.awaits_hold() };
         if is_news {
-            Arc::make_mut(&mut self.orders.superseded).insert(hold_mark(id, is_to_be_held));
+            self.file(hold_mark(id, is_to_be_held));
         }
     }
 
@@ -220,7 +224,40 @@ impl Decisions {
     pub fn carry_out(&mut self, id: CommandId, settings: Option<&Settings>) {
         let Some((_, order)) = self.orders.heads.iter_mut().find(|(own, _)| *own == id) else { return };
         order.wish = Wish::Go;
+        if let Some(mark) = order.date.map(resumed_mark)
+            && self.orders.superseded.contains(&CommandId::of(&(id, mark)))
+        {
+            self.file(mark);
+        }
         settings.into_iter().for_each(|settings| self.set(id, settings));
+    }
+
+    /// For an accepted resumption whose ticket was read under the present record, and so after every other record's commands.
+    /// It counts once the run is going. Says whether it is news.
+    pub fn enter_precedence(&mut self, now: Date) -> bool {
+        let mark = resumed_mark(now);
+        match self.pending() {
+            _ if self.orders.superseded.contains(&mark) => false,
+            Some(id) => self.file(CommandId::of(&(id, mark))),
+            None => self.cancel().is_none() && self.file(mark),
+        }
+    }
+
+    /// For what a late disk has brought. If the run has been resumed under the present record, which had `known` of it, then
+    /// that supersedes the cancels of earlier records.
+    pub fn give_precedence(&mut self, known: &Self, now: Date) {
+        if self.cancel().is_none()
+            || ![known, self].iter().any(|it| it.orders.superseded.contains(&resumed_mark(now)))
+        {
+            return;
+        }
+        let is_earlier = |(id, it): &mut (CommandId, Order)| {
+            it.wish != Wish::Go && !known.has(*id) && !it.date.is_some_and(|it| it.shares_record_with(now))
+        };
+        let old = self.old_cancel().map(|(id, _)| id);
+        let earlier =
+            Vec::from_iter(self.orders.heads.extract_if(.., is_earlier).map(|(id, _)| id).chain(old));
+        Arc::make_mut(&mut self.orders.superseded).extend(earlier);
     }
 
     /// For a submission whose first manifest is saved. It has the same id under every record.
@@ -235,9 +272,17 @@ impl Decisions {
     /// For a submission or a resumption that finds nothing to do. It is no head, and so overtakes nothing, but a deletion
     /// that has not seen it does not hold. Says whether it is news.
     pub fn enter_reminder(&mut self, id: CommandId) -> bool {
-        // The command's own id must stay free, since a later try may find something to do.
-        let reminder = CommandId::of(&id);
-        !self.has(id) && self.notes_reminders() && Arc::make_mut(&mut self.orders.superseded).insert(reminder)
+        if self.has(id) {
+            return false;
+        }
+        // An earlier release's run may have no head to count with.
+        let is_counted = !self.notes_reminders();
+        let Some((_, order)) = self.orders.heads.first_mut().filter(|_| is_counted) else {
+            // The command's own id must stay free, since a later try may find something to do.
+            return self.count() < MOST_COMMANDS && self.file(CommandId::of(&id));
+        };
+        order.date.get_or_insert_default().0 += 1;
+        true
     }
 
     pub(crate) fn notes_reminders(&self) -> bool {
@@ -286,6 +331,11 @@ impl Decisions {
         self.terms.values().map(|it| it.copies).max()
     }
 
+    /// Among the superseded commands, where it overtakes none. Says whether it is news.
+    fn file(&mut self, mark: CommandId) -> bool {
+        Arc::make_mut(&mut self.orders.superseded).insert(mark)
+    }
+
     fn passed(&self) -> Vec<Heads> {
         let earlier = if let [(_, only)] = &self.orders.heads[..] { &only.passed[..] } else { &[] };
         [self.heads()].iter().chain(earlier).take(MOST_PASSED).copied().collect()
@@ -326,6 +376,10 @@ impl Decisions {
 /// It is filed among the superseded commands, as a reminder is.
 fn hold_mark(id: CommandId, is_to_be_held: bool) -> CommandId {
     CommandId::of(&(id, is_to_be_held))
+}
+
+fn resumed_mark(under: Date) -> CommandId {
+    CommandId::of(&("resumed", under.record()))
 }
 
 /// Version 1 of the catalog has a stamp, words and another stamp. These values of the first say what stands for the last.

@@ -20,7 +20,7 @@ mod old_cancels;
 mod table;
 mod ticket;
 
-pub use decisions::Decisions;
+pub use decisions::{Decisions, MOST_COMMANDS};
 pub use deletion::{Grounds, Witness};
 pub use entry::{Detail, Entry, Retention, SavedSettings, Stamp, Standing, Turn};
 pub use exchange::{Comparison, News, Position, Replica, Report};

@@ -1,6 +1,7 @@
 //! What names a command, and what it quotes.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::Lineage;
@@ -37,13 +38,14 @@ impl Heads {
 
 /// What a client reads before it first sends a command, and quotes with every try. Clients take it for a number.
 ///
-/// It has the run's heads, a tally of its commands, and random bits. Without the last, a cancel that is given on an old disk could get the id of an
+/// It has the run's heads, a tally of its commands, a hash of the record, and random bits. Without the last two, a cancel that is given on an old disk could get the id of an
 /// earlier one that a resumption has superseded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
-/// A run notes fewer reminders than these bits can count.
 const TALLY_BITS: u32 = 10;
+/// The last 14 of those that follow the heads.
+const RECORD_BITS: Range<u32> = 18..32;
 
 impl Ticket {
     pub(crate) fn with_tally(heads: Heads, commands: usize, random: u32) -> Self {
@@ -56,6 +58,17 @@ impl Ticket {
 
     pub fn new(heads: Heads, random: u32) -> Self {
         Self(u64::from(heads.0) << 32 | u64::from(random))
+    }
+
+    /// Notes in it under which record it was read.
+    #[must_use]
+    pub fn under(self, record: Lineage) -> Self {
+        let all = (1 << RECORD_BITS.len()) - 1;
+        Self(self.0 & !(all << RECORD_BITS.start) | (u64::from(record.0) % all + 1) << RECORD_BITS.start)
+    }
+
+    pub fn was_read_under(self, record: Lineage) -> bool {
+        self.under(record) == self
     }
 
     pub fn heads(self) -> Heads {
@@ -80,8 +93,12 @@ impl Date {
         Self(record << REVISION_BITS | revision.min((1 << REVISION_BITS) - 1))
     }
 
+    pub(crate) fn record(self) -> u64 {
+        self.0 >> REVISION_BITS
+    }
+
     pub fn shares_record_with(self, other: Self) -> bool {
-        self.0 >> REVISION_BITS == other.0 >> REVISION_BITS
+        self.record() == other.record()
     }
 
     /// Whether both are of one record, and this is the later.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use tidewarp_catalog::{CommandId, Decisions, Entry, Item, Standing, Ticket};
+use tidewarp_catalog::{CommandId, Decisions, Entry, Item, MOST_COMMANDS, Standing, Ticket};
 use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, SettingsPatch, StopReason};
 use tidewarp_messages::{Command, Refusal};
 
@@ -12,9 +12,6 @@ use super::job::{Intent, Job};
 use super::{Coordinator, attempts, submissions};
 use crate::outbox::Outbox;
 use crate::{Census, Effect, NoAnswer};
-
-/// A run's entry keeps eight bytes for each, and must fit in the record.
-const MOST_COMMANDS: usize = 10_000;
 
 /// A power cut that kills one disk in a hundred costs so many machines some results about one time in fifty: see `journal/groups.md`.
 const MOST_MACHINES_FOR_TWO_COPIES: usize = 200;
@@ -70,6 +67,7 @@ impl Coordinator {
                 dead.iter().for_each(|machine| self.write_off(machine));
                 let id = after.id_for(&Resumption { patch: &patch, recompute });
                 let accepted = self.resume(now, run, (after, id), Intent::Resume { patch, recompute });
+                let accepted = accepted.inspect(|_| self.claim_precedence(run, after));
                 (run, accepted.inspect(|_| self.remind(run, id)))
             }
             Command::Remind { run, after } => {
@@ -105,6 +103,17 @@ impl Coordinator {
     fn remind(&mut self, run: RunId, id: CommandId) {
         let Some(mut entry) = self.record.entry(run).cloned() else { return };
         if entry.decisions.enter_reminder(id) {
+            self.record.amend(entry);
+        }
+    }
+
+    /// A machine that is unheard may have a cancel which the resumption's client could not see, though it came first.
+    fn claim_precedence(&mut self, run: RunId, after: Ticket) {
+        let is_due = self.record.census != Census::Complete && after.was_read_under(self.record.lineage());
+        let entry = self.record.entry(run).filter(|it| is_due && it.outcome != Outcome::Finished);
+        if let Some(mut entry) = entry.cloned()
+            && entry.decisions.enter_precedence(self.record.date())
+        {
             self.record.amend(entry);
         }
     }

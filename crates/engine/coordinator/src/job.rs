@@ -651,6 +651,14 @@ impl Job {
                 context.events.extend(lacks_room.then_some(JobEvent::LacksRoomSince(Some((since, too_few)))));
                 let may_wait = self.stage.bears_shortage(since + patience, context);
                 if now >= since + timing::STANDING_ASIDE && self.is_in_the_way(&reason, context) {
+                    // A run does not lose its turn for what only its command lacks.
+                    if context
+                        .record
+                        .entry(self.run())
+                        .is_some_and(|it| self.fails_only_its_command(&reason, it))
+                    {
+                        return Err(reason);
+                    }
                     context.events.push(JobEvent::StandAside);
                 }
                 may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)

@@ -5,6 +5,7 @@
 //! too, or one agent's list would have what the next one's lacks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_catalog::{Catalog, Comparison, Entry, Item, News, Position, Replica, Report, Standing};
@@ -143,6 +144,13 @@ impl Coordinator {
         let item = match (self.record.runs.get(run), item) {
             (Some(own @ Item::CalledOff(..)), item) | (Some(own), item @ Item::CalledOff(..)) => {
                 own.merge(&item)
+            }
+            (_, Item::Run(mut found))
+                if self.record.census != Census::Complete && found.decisions.cancel().is_some() =>
+            {
+                let known = self.record.runs.decisions(run);
+                Arc::make_mut(&mut found).decisions.give_precedence(&known, self.record.date());
+                Item::Run(found)
             }
             (_, item) => item,
         };

@@ -22,8 +22,8 @@ pub const RESULTS: Format = Format::new("results", 0..=2);
 
 /// Raise it whenever [`MANIFEST`] is raised, so that no build takes a published manifest that it cannot read for lost.
 pub const RECORD: Format = Format::new("record", 1..=7);
-/// Which hosts run a supervised etcd, as each host saves it.
-pub const VOTERS: Format = Format::new("voters", 0..=1);
+/// Which hosts run a supervised etcd, as each host saves it. Before version 2 it knew every host by its position.
+pub const VOTERS: Format = Format::new("voters", 0..=2);
 /// Follows [`VOTERS`] in its file.
 pub const VOTERS_POSTSCRIPT: Format = Format::new("voters-postscript", 1..=1);
 /// The replacement of a member that is under way, as a supervised etcd holds it.
@@ -31,7 +31,7 @@ pub const REPLACEMENT: Format = Format::new("replacement", 1..=1);
 
 pub const AGENT_GREETING: Format = Format::new("agent-greeting", 1..=1);
 pub const WORKER_GREETING: Format = Format::new("worker-greeting", 3..=3);
-pub const SUPERVISOR_REPORT: Format = Format::new("supervisor-report", 3..=3);
+pub const SUPERVISOR_REPORT: Format = Format::new("supervisor-report", 4..=4);
 
 pub const SUBMISSION: Format = Format::new("submission", 1..=1);
 pub const TIMELINE: Format = Format::new("timeline", 2..=2);

@@ -11,7 +11,7 @@ pub struct AgentConfig {
     pub address: Address,
     /// `None` for the agents of a local run, whose record and disks never leave it.
     pub cluster: Option<ClusterId>,
-    /// Whether it needs no catalog to show that its cluster exists: the id is the hash of its hosts, or an earlier release gave it.
+    /// Whether it needs no catalog to show that its cluster exists: the id is the hash of its hosts, or an earlier release had these hosts.
     pub is_original: bool,
     /// The machines to expect. Others may join.
     pub hosts: Vec<Address>,

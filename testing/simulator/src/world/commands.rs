@@ -43,6 +43,8 @@ struct Given {
     was_stopped: bool,
     /// Whether a later record's list was incomplete when it was read or a try of it came, or another record acknowledged it.
     met_doubt: bool,
+    /// Whether it is a resumption of an unfinished run, read while the list was incomplete.
+    has_precedence: bool,
     first_arrival: Option<Moment>,
     /// When its last try had a final answer. `None` while one may yet take effect.
     at_rest: Option<Moment>,
@@ -144,6 +146,7 @@ impl Commands {
 impl World<'_> {
     /// As a client asks for it before its first try. `None` while no agent would answer.
     pub(super) fn with_ticket(&mut self, mut command: Command) -> Option<Command> {
+        let is_resumption = matches!(command, Command::Resume { .. });
         let (run, wish, after) = match &mut command {
             Command::Cancel { run, after: after @ NO_TICKET, .. } => (*run, Wish::Cancel, after),
             Command::Resume { run, settings, after: after @ NO_TICKET, .. } => {
@@ -167,12 +170,15 @@ impl World<'_> {
             was_listed: record.entry(run).is_some(),
             was_stopped: record.entry(run).is_some_and(|it| matches!(it.outcome, Outcome::Stopped { .. })),
             met_doubt: self.register.has_forgotten && record.census != Census::Complete,
+            has_precedence: is_resumption
+                && record.census != Census::Complete
+                && record.entry(run).is_some_and(|it| it.outcome != Outcome::Finished),
             first_arrival: None,
             at_rest: None,
             acknowledged: None,
             harms: self.machines.iter().map(|it| it.disk.harms()).collect(),
         };
-        *after = Ticket::new(heads, given.read as u32);
+        *after = Ticket::new(heads, given.read as u32).under(given.lineage);
         self.checker.commands.given.insert(*after, given);
         Some(command)
     }
@@ -285,8 +291,11 @@ impl World<'_> {
                     && commands.of(run).all(|it| !it.met_doubt)
                     && (is_own(it) || self.disks_harmed_since(it) == 0)
             };
-            let is_resumed =
-                |it: &Given| it.wish != Wish::Cancel && is_ordered(it) && commands.follows_every_cancel(it);
+            let is_resumed = |it: &Given| {
+                it.wish != Wish::Cancel
+                    && (is_ordered(it) || is_own(it) && it.has_precedence)
+                    && commands.follows_every_cancel(it)
+            };
             if matches!(entry.outcome, Outcome::Stopped { reason: StopReason::Cancelled(_) }) {
                 assert!(
                     !commands.of(run).any(is_resumed),

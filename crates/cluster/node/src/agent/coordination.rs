@@ -1,18 +1,28 @@
 //! Where this cluster keeps its record: a locked file, the operator's etcd, or an etcd that the agents run.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use tidewarp_credentials::Credentials;
 use tidewarp_register::{EtcdTls, History, Host, Register, Supervision, SupervisionSettings, find_etcd};
+use tokio::sync::Notify;
 
 use super::options::{AgentOptions, Identity, split};
+use crate::saved::{EtcdTie, Home, Tie};
 
 /// The hosts that run etcd until some are declared dead.
 const FIRST_VOTERS: usize = 5;
+/// Between readings that only find out which etcd answers.
+const INQUIRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Coordination {
     pub register: Register,
     /// Whether this host runs a member of etcd, and some other does not.
     pub is_one_of_few_voters: bool,
     supervision: Option<Supervision>,
+    /// With the operator's etcd.
+    tie: Option<Arc<EtcdTie>>,
+    doubt: Notify,
 }
 
 impl Coordination {
@@ -20,19 +30,26 @@ impl Coordination {
         options: &AgentOptions,
         identity: &Identity,
         credentials: &Credentials,
+        home: Option<&Arc<Home>>,
     ) -> anyhow::Result<Self> {
-        let unsupervised = |register| Ok(Self { register, is_one_of_few_voters: false, supervision: None });
+        let unsupervised = |register| Self {
+            register,
+            is_one_of_few_voters: false,
+            supervision: None,
+            tie: None,
+            doubt: Notify::new(),
+        };
         Supervision::remove_left_keys(&options.data.join("etcd"));
         if let Some(folder) = &options.local {
-            return unsupervised(Register::file(tidewarp_process::Place {
+            return Ok(unsupervised(Register::file(tidewarp_process::Place {
                 path: folder.clone(),
                 follows_links: !options.follow_no_links,
-            })?);
+            })?));
         }
-        if !options.etcd.is_empty() {
+        if let Some(home) = home.filter(|_| !options.etcd.is_empty()) {
             let AgentOptions { etcd_ca: authority, etcd_cert: certificate, etcd_key: key, .. } =
                 options.clone();
-            return unsupervised(Register::etcd(
+            let register = Register::etcd(
                 &options.etcd,
                 &EtcdTls { authority, certificate, key },
                 &options.etcd_name,
@@ -41,7 +58,11 @@ impl Coordination {
                     None if options.etcd_compact => History::Compact,
                     None => History::Keep,
                 },
-            )?);
+            )?;
+            let tie = Arc::new(EtcdTie::read(home.clone(), identity.line.cluster(), &options.etcd)?);
+            let checker = tie.clone();
+            let register = register.checked_by(Arc::new(move |etcd, record| checker.check(etcd, record)));
+            return Ok(Self { tie: Some(tie), ..unsupervised(register) });
         }
         let host = |address| {
             split(address).map(|(name, port)| Host { name: name.into(), port: port.saturating_add(1) })
@@ -63,7 +84,37 @@ impl Coordination {
         })?;
         let is_one_of_few_voters =
             identity.hosts.len() > FIRST_VOTERS && me.is_some_and(|me| me < FIRST_VOTERS);
-        Ok(Self { register: supervision.register(), is_one_of_few_voters, supervision: Some(supervision) })
+        let register = supervision.register();
+        Ok(Self { is_one_of_few_voters, supervision: Some(supervision), ..unsupervised(register) })
+    }
+
+    /// The id of the operator's etcd, once that is known, or 0 with any other register.
+    pub(crate) fn etcd_id(&self) -> Option<u64> {
+        let Some(tie) = &self.tie else { return Some(0) };
+        if let Tie::To(etcd) = *tie.state.borrow() { Some(etcd) } else { None }
+    }
+
+    /// For when another agent names another etcd, which may have taken the place of this one's.
+    pub(crate) fn doubt_etcd_id(&self) {
+        self.doubt.notify_one();
+    }
+
+    /// Keeps that id current. It ends only if the command line turns out to name another etcd than the cluster's, and says so.
+    pub(crate) async fn watch_etcd(&self) -> String {
+        let Some(tie) = &self.tie else { return std::future::pending().await };
+        let mut state = tie.state.subscribe();
+        loop {
+            if let Tie::Refused(refusal) = &*state.borrow_and_update() {
+                return refusal.clone();
+            }
+            tokio::select! {
+                _ = state.changed() => {}
+                () = self.doubt.notified() => {
+                    self.register.read().await.ok();
+                    tokio::time::sleep(INQUIRY_INTERVAL).await;
+                }
+            }
+        }
     }
 
     pub(crate) fn etcd_pid(&self) -> Option<u32> {

@@ -133,6 +133,11 @@ impl AgentOptions {
         self.machine_timeout.map_or(default, Duration::from_millis)
     }
 
+    /// With the operator's etcd.
+    pub(crate) fn name_in_etcd(&self) -> Option<&str> {
+        (!self.etcd.is_empty()).then_some(&self.etcd_name)
+    }
+
     pub(crate) fn identity(&self) -> anyhow::Result<Identity> {
         let hosts: Vec<Address> = self.hosts.iter().map(|host| with_port(host, self.port)).collect();
         let mut seen = std::collections::BTreeSet::new();
@@ -152,7 +157,7 @@ impl AgentOptions {
             && resolved.iter().filter(|(_, host)| host.ip().is_loopback()).count() == hosts.len();
         let ip = self.listen.unwrap_or(if on_loopback { own.ip() } else { any_address(own) });
         ensure!(self.local.is_none() || on_loopback && ip.is_loopback(), "--local works on loopback only");
-        let name = (!self.etcd.is_empty()).then_some(&*self.etcd_name);
+        let name = self.name_in_etcd();
         let register = name.map_or(0, |name| xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
         let line = Line { given: self.cluster_id, hash: ClusterId::of(&hosts, name), register };
         Ok(Identity { address, hosts, line, listen: SocketAddr::new(ip, own.port()) })

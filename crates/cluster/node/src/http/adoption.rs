@@ -157,7 +157,7 @@ pub(super) async fn adopt(
         .for_each(|it| it.adoption = Ok(Adoption::DeletedHere));
     if let Some(Found { run, .. }) = found.iter().find(|it| it.kinship == Some(Kinship::Unknown)) {
         return Err(Failure::unsure(format!(
-            "the manifests that would show whether run {run} is this cluster's run with that id are out of reach"
+            "it is not yet known whether this cluster's run {run} needs those folders: its manifests are out of reach, or its files are still being read"
         )));
     }
     if found.iter().any(|it| it.adoption == Ok(Adoption::Waiting)) {
@@ -345,7 +345,8 @@ impl Api {
                 Some(kinship) => kinship,
                 None => {
                     let published = self.manifest(copy.run, entry.manifest).await;
-                    published.map_or(Kinship::Unknown, |it| copy.kinship_with(&it))
+                    published
+                        .map_or_else(|_| copy.kinship_without_manifest(entry), |it| copy.kinship_with(&it))
                 }
             };
             (copy.from, copy.run, kinship)

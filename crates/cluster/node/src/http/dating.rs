@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use serde::Deserialize;
 use tidewarp_catalog::{Date, Decisions, Ticket};
 use tidewarp_checkpoint::RunId;
-use tidewarp_coordinator::Record;
+use tidewarp_coordinator::{Census, Record};
 
 use super::peers::BufferedRequest;
 use super::published::retry_while_unsure;
@@ -62,7 +62,8 @@ impl FromRequestParts<Arc<Api>> for Dating {
 
 /// What a client quotes with every try of a command.
 pub(super) async fn cancels(State(api): Shared, Run(run): Run) -> Result<String, Failure> {
-    Ok(new_ticket(&api.decisions(run).await?.0).0.to_string())
+    let (decisions, record) = api.decisions(run).await?;
+    Ok(new_ticket(&decisions).under(record.lineage()).0.to_string())
 }
 
 pub(super) fn may_be_late() -> Failure {
@@ -106,6 +107,12 @@ impl Api {
             return Err(may_be_late());
         }
         let ticket = new_ticket(&decisions);
+        // A request that may be older than the record may be older than a cancel that only an unheard disk has.
+        let is_fresh = earliest.shares_record_with(now);
+        if !is_fresh && matches!(command, Undoing::Resumption) && record.census != Census::Complete {
+            return Err(may_be_late());
+        }
+        let ticket = if is_fresh { ticket.under(record.lineage()) } else { ticket };
         request.uri =
             format!("{}?after={}", request.uri.path(), ticket.0).parse().map_err(Failure::bad_input)?;
         Ok(ticket)

@@ -1,6 +1,7 @@
 //! The live view of a run, of the cluster and of this agent. None of it is saved, and only the cluster's is sure to be current.
 
 use axum::extract::{Query, State};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
@@ -15,13 +16,18 @@ use super::{Api, Failure, Run, Shared};
 
 const NO_COORDINATOR: &str = "this agent knows no coordinator";
 
-pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
+/// Anyone may ask, but only those with a token are told what stands in the way.
+pub(super) async fn health(State(api): Shared, headers: HeaderMap) -> Result<&'static str, Failure> {
+    let (token, presented) = (api.context.credentials.token(), headers.get(header::AUTHORIZATION));
+    let has_token = presented
+        .map(HeaderValue::as_bytes)
+        .is_some_and(|it| token.accepts_header(it) || token.for_readers().accepts_header(it));
     let is_short = api.context.room.borrow().is_some_and(|room| room.is_short());
-    let look = move |agent: &Agent| match agent.is_led() {
-        true if is_short => Ok("ok, but its disk is nearly full"),
-        true => Ok("ok"),
-        // Anyone may ask, so the reason is left to requests that have the token.
-        false => Err(Failure::unsure(NO_COORDINATOR)),
+    let look = move |agent: &Agent| match (agent.is_led(), agent.obstacle().filter(|_| has_token)) {
+        (true, _) if is_short => Ok("ok, but its disk is nearly full"),
+        (true, _) => Ok("ok"),
+        (false, Some(obstacle)) => Err(Failure::unsure(obstacle)),
+        (false, None) => Err(Failure::unsure(NO_COORDINATOR)),
     };
     api.context.agent.inspect(look).await
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use tidewarp_catalog::files::{self, Stored};
 use tidewarp_catalog::{Catalog, Item};
 use tidewarp_checkpoint::{Address, FileId, ManifestSummary, PieceStore, RunId, Share, Storage, StoreError};
 
+use super::foreign::LONGEST_READING;
 use super::{ForeignCopy, Home, Owner};
 
 /// An [`Order`] whose manifests are being linked. It takes effect for a run once the catalog has that.
@@ -148,7 +150,7 @@ impl Home {
         };
         for mut folder in self.other_folders()?.filter(|folder| folder.owner == order.from) {
             let (copies, catalog) = (
-                ForeignCopy::all_in(&mut folder, self, &order.runs)?,
+                ForeignCopy::all_in(&mut folder, self, &order.runs, Instant::now() + LONGEST_READING)?,
                 files::read(&*folder.storage)?.catalog,
             );
             if let Some(copy) = copies.iter().find(|it| it.is_in_doubt) {

@@ -2,14 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Decisions, Entry, Grounds, Item, Witness, files};
-use tidewarp_checkpoint::{ClusterId, FileId, HistoryId, Manifest, PieceStore, RunId, Storage};
+use tidewarp_catalog::{Decisions, Entry, Grounds, Item, Stamp, Witness, files};
+use tidewarp_checkpoint::{
+    ClusterId, FileId, HistoryId, Manifest, Outcome, PieceStore, RunId, StopReason, Storage,
+};
 use tidewarp_legacy::disk::part_named;
 use tidewarp_messages::Provenance;
 
 use super::{Home, Owner, SavedFolder};
+
+/// One survey of the other folders spends no longer on reading the home's files. The next goes on from there.
+pub(super) const LONGEST_READING: Duration = Duration::from_secs(2);
 
 /// What one machine holds or knows of another cluster.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -89,8 +95,9 @@ impl Home {
     /// What the other folders have of these runs, each given with its scenario.
     pub(crate) fn foreign_copies(&self, runs: &BTreeMap<RunId, u64>) -> io::Result<Vec<ForeignCopy>> {
         let (_turn, mut copies) = (self.adopting.lock().unwrap(), Vec::new());
+        let deadline = Instant::now() + LONGEST_READING;
         for mut folder in self.other_folders()? {
-            copies.extend(ForeignCopy::all_in(&mut folder, self, runs)?);
+            copies.extend(ForeignCopy::all_in(&mut folder, self, runs, deadline)?);
         }
         Ok(copies)
     }
@@ -116,28 +123,38 @@ pub(crate) struct ForeignCopy {
     pub(super) lacking: BTreeSet<FileId>,
     /// Whether the read of a manifest failed.
     pub(super) is_in_doubt: bool,
+    /// Whether the home has files of the same names that are yet to be found intact.
+    has_unread_files: bool,
+    /// When the folder's catalog says that it was submitted.
+    submitted: Option<Stamp>,
 }
 
 impl ForeignCopy {
     pub(super) fn all_in(
         folder: &mut SavedFolder,
-        home: &dyn Storage,
+        home: &Home,
         runs: &BTreeMap<RunId, u64>,
+        deadline: Instant,
     ) -> io::Result<Vec<Self>> {
         folder.learn(runs);
         let (store, at_home) = (PieceStore(&*folder.storage), BTreeSet::from_iter(home.list()?));
-        let (contents, mut copies) = (store.contents()?, BTreeMap::new());
+        let (contents, twins, mut copies) = (store.contents()?, home.twins_in(folder)?, BTreeMap::new());
+        let catalog = files::read(&*folder.storage)?.catalog;
         let manifests = contents.manifests.iter().map(|&(run, id)| FileId::Manifest(run, id));
         let files = manifests.chain(contents.pieces.iter().copied().map(FileId::Piece));
         for file in files.filter(|file| runs.contains_key(&file.run())) {
-            let copy = copies.entry(file.run()).or_insert_with(|| Self::new(folder.owner, file.run()));
+            let copy = copies.entry(file.run()).or_insert_with(|| {
+                Self::new(folder.owner, file.run(), catalog.entry(file.run()).map(|it| it.submitted))
+            });
             let name = file.to_string();
-            let is_better = || {
-                home.last_check(&name) == Some(false)
-                    && PieceStore(home).verify(file).is_err()
-                    && store.verify(file).is_ok()
-            };
-            if !at_home.contains(&name) || is_better() {
+            // A name shows nothing of a file that nobody has read since the agent started.
+            let is_as_good = || twins.contains(&name) || home.last_check(&name) == Some(true);
+            if !at_home.contains(&name) {
+                copy.lacking.insert(file);
+            } else if is_as_good() {
+            } else if Instant::now() >= deadline && home.last_check(&name).is_none() {
+                copy.has_unread_files = true;
+            } else if PieceStore(home).verify(file).is_err() && store.verify(file).is_ok() {
                 copy.lacking.insert(file);
             }
             if let FileId::Manifest(run, id) = file {
@@ -150,17 +167,42 @@ impl ForeignCopy {
         Ok(copies.into_values().collect())
     }
 
-    fn new(from: Owner, run: RunId) -> Self {
-        Self { from, run, manifests: Vec::new(), lacking: BTreeSet::new(), is_in_doubt: false }
+    fn new(from: Owner, run: RunId, submitted: Option<Stamp>) -> Self {
+        Self {
+            from,
+            run,
+            manifests: Vec::new(),
+            lacking: BTreeSet::new(),
+            is_in_doubt: false,
+            has_unread_files: false,
+            submitted,
+        }
     }
 
     /// `None` if it takes the published manifest to tell, and the folder does not have that.
     pub(crate) fn kinship_by(&self, entry: &Entry) -> Option<Kinship> {
-        let adds_nothing = !self.is_in_doubt
-            && self.lacking.iter().all(|file| matches!(file, FileId::Manifest(..)))
-            && self.manifests.iter().all(|it| it.gvt <= entry.gvt);
-        let published = self.manifests.iter().find(|it| it.id == entry.manifest);
-        published.map(|it| self.kinship_with(it)).or(adds_nothing.then_some(Kinship::Redundant))
+        let is_known = !self.is_in_doubt && !self.has_unread_files;
+        let adds_nothing =
+            is_known && self.lacking.is_empty() && self.manifests.iter().all(|it| it.gvt <= entry.gvt);
+        if let Some(published) = self.manifests.iter().find(|it| it.id == entry.manifest) {
+            Some(self.kinship_with(published))
+        } else if let Outcome::Stopped { reason: StopReason::MissingManifest { .. } } = entry.outcome {
+            // Any manifest of the run may be the last one left, whatever an agent still has in its memory.
+            Some(self.kinship_without_manifest(entry))
+        } else {
+            adds_nothing.then_some(Kinship::Redundant)
+        }
+    }
+
+    /// For when the published manifest is out of reach. If that is for good, the run needs all that a folder has of its submission.
+    pub(crate) fn kinship_without_manifest(&self, entry: &Entry) -> Kinship {
+        let is_lost = matches!(&entry.outcome, Outcome::Stopped { reason } if reason.is_loss());
+        match () {
+            () if !is_lost || self.is_in_doubt => Kinship::Unknown,
+            () if self.lacking.is_empty() && !self.has_unread_files => Kinship::Redundant,
+            () if !self.lacking.is_empty() && self.submitted == Some(entry.submitted) => Kinship::Needed,
+            () => Kinship::Unknown,
+        }
     }
 
     pub(crate) fn kinship_with(&self, published: &Manifest) -> Kinship {
@@ -181,6 +223,8 @@ impl ForeignCopy {
             Kinship::Unknown
         } else if ahead().chain([published]).any(lacks_some_of) || self.lacking.iter().any(lasts) {
             Kinship::Needed
+        } else if self.has_unread_files {
+            Kinship::Unknown
         } else {
             Kinship::Redundant
         }

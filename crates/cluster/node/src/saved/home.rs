@@ -7,17 +7,26 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Parcel, RunId, Storage};
+use itertools::Itertools;
+use tidewarp_checkpoint::{Address, ClusterId, Parcel, RunId, Storage};
 
 use super::folder::{choose_home, unused_suffix};
 use super::marks::{LABEL, is_place_mark, parse_served, place_mark};
 use super::{Line, SavedFolder, Volume, half_moved};
 use crate::os::SharedStorage;
 
+/// They make about a hundred thousand lists of hosts.
+const MOST_CANDIDATES: usize = 12;
+
 /// The agent's command line does not fit its disk, and nothing has been changed.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct WrongLine(String);
+
+impl WrongLine {
+    /// As for any bad input.
+    pub(crate) const EXIT_CODE: i32 = 2;
+}
 
 /// It takes no other file until it has its label. An agent must start on a disk that takes none even so, since that may
 /// hold the last copy of something.
@@ -29,8 +38,10 @@ pub(crate) struct Home {
     served: String,
     place: String,
     is_marked: AtomicBool,
-    /// See [`tidewarp_messages::AgentConfig::is_original`].
+    /// Whether the cluster's id is the hash of its hosts.
     pub is_original: bool,
+    /// The first half of their hash under the earlier release that last served it, if one did.
+    earlier_hosts: Option<u64>,
     /// Held from the first write of an adoption until the agent has been told of them.
     pub(super) adopting: Mutex<()>,
 }
@@ -74,7 +85,8 @@ impl Home {
             label: own.map_or_else(|| format!("{LABEL}{cluster}"), |(_, it)| it.label.clone()),
             served: line.mark(turn.unwrap_or(0)),
             place: place_mark(&suffix),
-            is_original: line.shift() == 0 || own.is_some_and(|(it, _)| it.is_an_earlier_releases()),
+            is_original: line.shift() == 0,
+            earlier_hosts: own.filter(|(it, _)| it.is_an_earlier_releases()).map(|(_, it)| it.labelled_hosts),
             storage: volume.open(&suffix),
             is_marked: false.into(),
             adopting: Mutex::default(),
@@ -85,6 +97,14 @@ impl Home {
             tracing::warn!(%error, "cannot note on the disk which cluster it serves, so it takes no writes yet");
         }
         Ok(home)
+    }
+
+    /// Whether an earlier release served it, with first hosts that are all among these machines. Such a release's catalog
+    /// names no hosts, so only their hash can show that none has been left out.
+    pub(crate) fn had_hosts_among(&self, machines: &[Address], etcd_name: Option<&str>) -> bool {
+        let machines = || machines.iter().unique().take(MOST_CANDIDATES).cloned();
+        let mut lists = (1..=5).flat_map(|hosts| machines().permutations(hosts));
+        self.earlier_hosts.is_some_and(|hash| lists.any(|it| ClusterId::of(&it, etcd_name).0 >> 32 == hash))
     }
 
     /// That of the folder which it serves.
@@ -111,6 +131,12 @@ impl Home {
 
     pub(super) fn link(&self, from: &SavedFolder, names: &[String]) -> io::Result<()> {
         self.marked().and_then(|_| self.volume.link(&from.suffix, &self.suffix, names))
+    }
+
+    /// The names under which both have the very same bytes, intact or not.
+    pub(super) fn twins_in(&self, other: &SavedFolder) -> io::Result<BTreeSet<String>> {
+        let (own, theirs) = (self.volume.identities(&self.suffix)?, self.volume.identities(&other.suffix)?);
+        Ok(theirs.into_iter().filter(|(name, it)| own.get(name) == Some(it)).map(|(name, _)| name).collect())
     }
 
     fn marked(&self) -> io::Result<&dyn Storage> {

@@ -75,6 +75,8 @@ pub(super) struct Marks {
     pub turn: u32,
     /// The first half of the last [`Line::hash`].
     hosts: u64,
+    /// The same for the hosts that it had when it got its label.
+    pub labelled_hosts: u64,
     /// Earlier releases noted none.
     pub register: Option<u64>,
     /// The clusters that earlier releases made it of, with the latest last.
@@ -98,7 +100,15 @@ impl Marks {
         let old_turn = |name: &String| name.strip_prefix("turn-")?.split_once("-of-")?.0.parse().ok();
         let turn = served.map(|it| it.0).or(names.iter().filter_map(old_turn).max()).unwrap_or(0);
         let (hosts, register) = (served.map_or(id, |it| it.1.hash).0 >> 32, served.map(|it| it.1.register));
-        Some(Self { cluster, label: label.clone(), turn, hosts, register, forebears })
+        Some(Self {
+            cluster,
+            label: label.clone(),
+            turn,
+            hosts,
+            labelled_hosts: id.0 >> 32,
+            register,
+            forebears,
+        })
     }
 
     pub(super) fn has_hosts_of(&self, line: Line) -> bool {

@@ -8,6 +8,7 @@ mod adoption;
 mod adoption_tests;
 #[cfg(test)]
 mod crash_tests;
+mod etcd_tie;
 mod folder;
 mod foreign;
 mod half_moved;
@@ -20,6 +21,7 @@ mod volume;
 mod whereabouts;
 
 pub(crate) use adoption::{Account, Order};
+pub(crate) use etcd_tie::{EtcdTie, Tie};
 pub use folder::{Owner, SavedFolder};
 pub(crate) use foreign::{ForeignCopy, Kinship, Portion};
 pub(crate) use home::Home;

@@ -1,5 +1,7 @@
 //! The place that holds an agent's folders: its data folder, or an object store.
 
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fs, io};
@@ -24,6 +26,10 @@ pub(crate) trait Volume: Send + Sync {
     }
     /// Makes files of one folder durable in another too, sharing their bytes if it can.
     fn link(&self, from: &str, to: &str, names: &[String]) -> io::Result<()>;
+    /// By name, what a file has in common only with files that have its bytes. Any may be left out.
+    fn identities(&self, _suffix: &str) -> io::Result<BTreeMap<String, String>> {
+        Ok(BTreeMap::new())
+    }
     /// Removes what no listing shows of writes that were cut short. Nothing else may be writing.
     fn remove_half_written(&self, _suffix: &str) {}
 }
@@ -63,6 +69,14 @@ impl Volume for DataFolder {
 
     fn link(&self, from: &str, to: &str, names: &[String]) -> io::Result<()> {
         self.disk(to).link_from(&self.disk(from), names)
+    }
+
+    fn identities(&self, suffix: &str) -> io::Result<BTreeMap<String, String>> {
+        let identity = |entry: fs::DirEntry| {
+            let file = entry.metadata().ok().filter(|it| it.nlink() > 1)?;
+            Some((entry.file_name().into_string().ok()?, format!("{}-{}", file.dev(), file.ino())))
+        };
+        Ok(fs::read_dir(self.path(suffix)).into_iter().flatten().flatten().filter_map(identity).collect())
     }
 }
 
@@ -106,6 +120,15 @@ impl Volume for AgentInBucket {
 
     fn link(&self, from: &str, to: &str, names: &[String]) -> io::Result<()> {
         self.bucket(to).copy_from(&self.bucket(from), names)
+    }
+
+    fn identities(&self, suffix: &str) -> io::Result<BTreeMap<String, String>> {
+        Ok(self
+            .bucket(suffix)
+            .objects()?
+            .into_iter()
+            .filter_map(|(name, it)| Some((name, it.e_tag?)))
+            .collect())
     }
 
     fn remove_half_written(&self, suffix: &str) {

@@ -9,6 +9,8 @@ pub struct Etcd {
     pub state: MemberList,
     /// Everyone who ever ran as a member of it.
     pub started: BTreeSet<Identity>,
+    /// How many voters the supervisors of its members have, or `None` during a handover.
+    pub voters: Option<usize>,
     next_id: u64,
 }
 
@@ -19,6 +21,7 @@ impl Etcd {
             founders: founders.clone(),
             state,
             started: BTreeSet::new(),
+            voters: Some(founders.len()),
             next_id: (number as u64) << 32,
         };
         founders.into_iter().for_each(|identity| etcd.apply(Change::Add(identity)));
@@ -29,17 +32,27 @@ impl Etcd {
         match change {
             Change::Claim { expected, new } if expected == self.state.claim => self.state.claim = Some(new),
             Change::Remove(id) => self.state.members.retain(|member| member.id != id),
+            Change::AddLearner(_) if self.state.members.iter().any(|it| it.is_learner) => {}
             // etcd refuses a URL that a member already has, and members on one host share one.
-            Change::Add(identity) if self.identities().all(|listed| listed.host != identity.host) => {
+            Change::Add(identity) | Change::AddLearner(identity)
+                if self.identities().all(|listed| listed.host != identity.host) =>
+            {
                 self.next_id += 1;
-                self.state.members.push(Member { id: self.next_id, identity, started: false });
+                let is_learner = matches!(change, Change::AddLearner(_));
+                self.state.members.push(Member { id: self.next_id, identity, started: false, is_learner });
             }
-            Change::Claim { .. } | Change::Add(_) => {}
+            Change::Promote(id) => self
+                .state
+                .members
+                .iter_mut()
+                .filter(|it| it.id == id && it.started)
+                .for_each(|it| it.is_learner = false),
+            Change::Claim { .. } | Change::Add(_) | Change::AddLearner(_) => {}
         }
     }
 
-    pub fn lists(&self, identity: Identity) -> bool {
-        self.identities().any(|listed| listed == identity)
+    pub fn voting(&self) -> impl Iterator<Item = Identity> {
+        self.state.members.iter().filter(|it| !it.is_learner).map(|member| member.identity)
     }
 
     pub fn identities(&self) -> impl Iterator<Item = Identity> {
@@ -47,6 +60,6 @@ impl Etcd {
     }
 
     pub fn has_quorum(&self, present: impl Fn(Identity) -> bool) -> bool {
-        2 * self.identities().filter(|&identity| present(identity)).count() > self.state.members.len()
+        2 * self.voting().filter(|&identity| present(identity)).count() > self.voting().count()
     }
 }

@@ -33,6 +33,10 @@ fn hosts(world: &World) -> Vec<HostId> {
     (0..world.machines.len()).collect()
 }
 
+fn voters(world: &World, host: HostId) -> Vec<HostId> {
+    world.machines[host].supervisor.as_ref().unwrap().voter_set().voters().iter().copied().collect()
+}
+
 /// Harms only `victims`, and their links to anyone.
 fn storm(world: &mut World, victims: &[HostId], wipe_disks: bool) {
     world.stragglers = world.random.bool();
@@ -219,6 +223,7 @@ fn declare_and_return(world: &mut World) {
     let reigns = world.reigns.len();
     mend(world, &everyone);
     assert_eq!(world.reigns.len(), reigns);
+    assert_eq!(voters(world, 0).len(), VoterSet::first(everyone.len()).voters().len());
 }
 
 #[test]
@@ -371,12 +376,13 @@ fn a_declaration_while_etcd_answers_spreads_it_anew_only_if_that_is_better() {
             let mut world = zoned(seed, zones);
             let mut living = hosts(&world);
             mend(&mut world, &living);
-            let reigns = world.reigns.len();
+            let (reigns, before) = (world.reigns.len(), voters(&world, 0));
             world.crash(living.remove(dead));
             world.run(Duration::from_secs(1));
             world.declare_losses(living[seed as usize % living.len()], &[dead]);
             mend(&mut world, &living);
-            assert_eq!(world.reigns.len(), reigns + usize::from(is_better), "{zones} without {dead}");
+            let has_changed = voters(&world, 0) != before;
+            assert_eq!((world.reigns.len(), has_changed), (reigns, is_better), "{zones} without {dead}");
             if living.len() > 2 {
                 lose_a_zone(&mut world, &living, ["a", "b", "c"][seed as usize % 3]);
             }
@@ -440,9 +446,30 @@ fn the_record_outlasts_the_return_of_a_host_that_missed_a_declaration() {
     assert!((0..20).all(|seed| etcds_formed_at_a_return(World::new(seed, 6)) == 0));
 }
 
-/// A known issue: only a new etcd can spread the members anew, and that waits for every host.
 #[test]
-#[should_panic(expected = "the record was lost")]
-fn with_zones_the_record_should_outlast_the_return_of_a_host_that_missed_a_declaration() {
-    assert_eq!(etcds_formed_at_a_return(zoned(0, "abcabc")), 0, "the record was lost");
+fn with_zones_the_record_outlasts_the_return_of_a_host_that_missed_a_declaration() {
+    assert!((0..20).all(|seed| etcds_formed_at_a_return(zoned(seed, "abcabc")) == 0));
+}
+
+#[test]
+fn hosts_that_return_get_their_votes_back_whatever_befalls_the_handover() {
+    for_each_seed(|world| {
+        let everyone = hosts(world);
+        mend(world, &everyone);
+        let living = world.random.usize(1..=everyone.len());
+        let living = world.random.choose_multiple(everyone.iter().copied(), living);
+        declare_afresh(world, &living);
+        everyone.iter().for_each(|&host| world.boot(host));
+        let moment = world.random.u64(300..3000);
+        world.run(Duration::from_millis(moment));
+        storm(world, &everyone, false);
+        mend(world, &everyone);
+        assert_eq!(voters(world, 0).len(), VoterSet::first(everyone.len()).voters().len());
+        // No member of a former voter may be left to raise the quorum.
+        let (reigns, voters) = (world.reigns.len(), voters(world, 0));
+        let lost = world.random.choose_multiple(voters.iter().copied(), voters.len() / 2);
+        lost.iter().for_each(|&host| world.crash(host));
+        mend(world, &Vec::from_iter(everyone.iter().copied().filter(|host| !lost.contains(host))));
+        assert_eq!(world.reigns.len(), reigns);
+    });
 }

@@ -62,6 +62,9 @@ pub struct World {
     /// The etcds that have had a quorum, in order.
     pub reigns: Vec<usize>,
     pub replacements: usize,
+    pub handovers: usize,
+    /// By etcd, the voters of the latest handover that one of its members has taken part in.
+    heirs: BTreeMap<usize, VoterSet>,
     now: Duration,
     events: BTreeMap<(Duration, u64), (HostId, Event)>,
 }
@@ -82,6 +85,8 @@ impl World {
             etcds: Vec::new(),
             reigns: Vec::new(),
             replacements: 0,
+            handovers: 0,
+            heirs: BTreeMap::new(),
             now: Duration::ZERO,
             events: BTreeMap::new(),
         }
@@ -140,13 +145,20 @@ impl World {
 
     /// The etcd in which this host's member can reach a quorum right now.
     pub fn serving(&self, host: HostId) -> Option<usize> {
+        self.reaching(host)
+            .filter(|&etcd| self.etcds[etcd].voting().any(|it| self.runs(it, etcd) && it.host == host))
+    }
+
+    /// The same, for a learner too.
+    fn reaching(&self, host: HostId) -> Option<usize> {
         let (identity, Some(etcd)) = self.machines[host].member? else { return None };
         let is_stranded = |peer| peer != host && [Some(host), Some(peer)].contains(&self.stranded);
         let linked = |peer| self.connected(host, peer) && !is_stranded(peer);
         let reached = |peer: Identity| {
             self.runs(peer, etcd) && linked(peer.host) && ![Some(identity), Some(peer)].contains(&self.hung)
         };
-        (self.etcds[etcd].lists(identity) && self.etcds[etcd].has_quorum(reached)).then_some(etcd)
+        (self.etcds[etcd].identities().any(|it| it == identity) && self.etcds[etcd].has_quorum(reached))
+            .then_some(etcd)
     }
 
     fn runs(&self, identity: Identity, etcd: usize) -> bool {
@@ -162,12 +174,17 @@ impl World {
     /// Paused and cut-off members count, since they could be back at any moment.
     fn check(&mut self) {
         for number in 0..self.etcds.len() {
-            let (listed, voters) =
-                (self.etcds[number].state.members.len(), self.etcds[number].founders.len());
-            assert!(
-                listed / 2 == voters / 2,
-                "a quorum of {listed} members is no majority of {voters} voters"
-            );
+            let listed = self.etcds[number].voting().count();
+            if let Some(voters) = self.etcds[number].voters {
+                // After a handover, a late request may add a member that never starts.
+                let ghosts =
+                    self.etcds[number].voting().filter(|it| !self.etcds[number].started.contains(it));
+                let ghosts = if self.handovers > 0 { ghosts.count() } else { 0 };
+                assert!(
+                    (listed.saturating_sub(ghosts) / 2..=listed / 2).contains(&(voters / 2)),
+                    "a quorum of {listed} members is no majority of {voters} voters"
+                );
+            }
             if self.etcds[number].has_quorum(|member| self.runs(member, number))
                 && self.reigns.last() != Some(&number)
             {
@@ -185,7 +202,7 @@ impl World {
         if self.machines[host].paused {
             return;
         }
-        if let (Some(etcd), Some((identity, _))) = (self.serving(host), self.machines[host].member) {
+        if let (Some(etcd), Some((identity, _))) = (self.reaching(host), self.machines[host].member) {
             self.etcds[etcd]
                 .state
                 .members
@@ -311,7 +328,23 @@ impl World {
                 self.check();
             }
             Action::Stop => self.machines[host].member = None,
-            Action::Remember(voter_set) => self.machines[host].disk = Some(voter_set),
+            Action::Remember(voter_set) => {
+                self.note_handover(host, &voter_set);
+                self.machines[host].disk = Some(voter_set);
+            }
+        }
+    }
+
+    fn note_handover(&mut self, host: HostId, voter_set: &VoterSet) {
+        let Some((_, Some(etcd))) = self.machines[host].member else { return };
+        let last = self.heirs.get(&etcd);
+        if voter_set.is_being_handed_over() && last.is_none_or(|it| it.rank() < voter_set.rank()) {
+            self.heirs.insert(etcd, voter_set.clone());
+            self.etcds[etcd].voters = None;
+            self.handovers += 1;
+        } else if voter_set.is_settled() && last.is_some_and(|it| it.rank() == voter_set.rank()) {
+            // This member may be left over from an etcd that had died before.
+            self.etcds[etcd].voters = (self.reigns.last() == Some(&etcd)).then_some(voter_set.voters().len());
         }
     }
 

@@ -172,3 +172,15 @@ fn a_late_disk_of_an_earlier_version_brings_back_only_what_nobody_had_seen() {
     assert_eq!(after(of_version_2(9, 5, 3), of_version_2(5, 0, 1)), (false, false));
     assert_eq!(after(of_version_2(5, 0, 1), of_version_2(9, 5, 3)), (true, true));
 }
+
+#[test]
+fn every_reminder_overtakes_a_deletion_however_many_there_have_been() {
+    for mut decisions in [submitted(), Decisions::default()] {
+        for number in 0..2100 {
+            let (before, ticket) = (decisions.clone(), decisions.ticket(number));
+            assert!(decisions.were_all_seen_by(ticket) && decisions.enter_reminder(ticket.id_for(&number)));
+            decisions.merge(&before);
+            assert!(!decisions.were_all_seen_by(ticket) && decisions.heads() == ticket.heads(), "{number}");
+        }
+    }
+}

@@ -412,17 +412,23 @@ fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
 }
 
 #[test]
-fn a_resumption_that_is_given_in_doubt_outlasts_a_late_disks_stop_but_not_its_cancel() {
+fn a_resumption_that_is_given_in_doubt_outlasts_a_late_disks_cancel_unless_it_may_be_the_older() {
     let failed = Stopped { reason: StopReason::OtherBuild };
-    for (late, expected) in [(failed, Running), (cancelled(), cancelled())] {
+    let cases =
+        [(failed, Lineage(1), Running), (cancelled(), NEW, Running), (cancelled(), Lineage(1), cancelled())];
+    for (late, read_under, expected) in cases {
         let mut coordinator = census(&[both(manifest(2, 50))]);
+        let after = coordinator.own().decisions.ticket(1).under(read_under);
+        let (settings, dead) = Default::default();
+        let command = Command::Resume { run: HISTORY.run, settings, recompute: false, dead, after };
+        coordinator.command(LATER, 1, command, &mut Recorder::new("a".into()));
         let mut resumed = coordinator.own().clone();
-        resume(&mut resumed.decisions, None);
+        resumed.decisions.carry_out(resumed.decisions.pending().unwrap(), None);
         coordinator.record.decide(resumed);
         let mut entry = Entry { decided: u64::MAX / 2, outcome: late, ..entry(&manifest(3, 50), Current) };
         if entry.outcome == cancelled() {
-            let seen = entry.decisions.heads();
-            assert!(entry.decisions.enter_cancel(Ticket(2).id_for(&()), seen, "lunch", Date::default()));
+            let (seen, date) = (entry.decisions.heads(), Date::new(Lineage(1), 3));
+            assert!(entry.decisions.enter_cancel(Ticket(2).id_for(&()), seen, "lunch", date));
         }
         assert_eq!(coordinator.after(&[(Some(entry), None)]).own().outcome, expected);
     }

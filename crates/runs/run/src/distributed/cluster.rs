@@ -252,7 +252,8 @@ impl Cluster {
     /// Gives a finished run as many copies as the job's settings ask for.
     pub fn set_copies(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
         let run = Run { agents: self.agents.clone(), id };
-        let copies = SettingsPatch { copies: Some(self.job.settings.copies), ..SettingsPatch::default() };
+        let (copies, patience) = (Some(self.job.settings.copies), self.job.asked.patience);
+        let copies = SettingsPatch { copies, patience, ..SettingsPatch::default() };
         self.run_errand(run.resume(copies, false, &[]), interrupt)
     }
 

@@ -24,6 +24,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use super::Coordination;
 use super::handle::Handle;
 use crate::transport::framing::{self, LARGEST_GREETING};
 use crate::transport::unauthenticated::Admission;
@@ -56,7 +57,7 @@ impl Lane {
     }
 }
 
-/// The dialler greets, and sends messages only once it is greeted back by an agent of the same cluster, first hosts and build.
+/// The dialler greets, and sends messages only once it is greeted back by an agent of the same cluster, first hosts, etcd and build.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub address: Address,
@@ -64,6 +65,9 @@ pub(crate) struct Greeting {
     pub build: u64,
     /// A hash of its cluster's id and its first hosts.
     pub cluster: ClusterId,
+    /// See [`Coordination::etcd_id`].
+    #[serde(default)]
+    pub etcd: Option<u64>,
 }
 
 impl Greeting {
@@ -86,6 +90,8 @@ struct Peer {
 
 pub(crate) struct Links {
     me: Greeting,
+    /// It has the last word on the etcd in that greeting.
+    coordination: Option<Arc<Coordination>>,
     agent: Handle,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -101,6 +107,7 @@ pub(crate) struct Links {
 impl Links {
     pub(crate) fn new(
         me: Greeting,
+        coordination: Option<Arc<Coordination>>,
         agent: Handle,
         credentials: &Credentials,
         control_runtime: Runtime,
@@ -108,6 +115,7 @@ impl Links {
     ) -> Arc<Self> {
         Arc::new(Self {
             me,
+            coordination,
             agent,
             connector: credentials.node_client().into(),
             acceptor: credentials.node_server().into(),
@@ -190,11 +198,11 @@ impl Links {
                         .warned_of_version
                         .call_once(|| tracing::warn!("refusing an agent: its {unreadable}"));
                     // Our own greeting tells it why.
-                    return links.me.send(&mut stream).await;
+                    return links.greeting().send(&mut stream).await;
                 }
             };
             if !links.can_work_with(&greeting) {
-                return links.me.send(&mut stream).await;
+                return links.greeting().send(&mut stream).await;
             }
             admission.admit();
             links.with_peer(&greeting.address, |peer| {
@@ -214,10 +222,19 @@ impl Links {
         task.join_next().await.transpose()?.unwrap_or(Ok(()))
     }
 
-    /// To the state machine, an agent of another cluster or another build is simply down.
+    fn greeting(&self) -> Greeting {
+        Greeting {
+            etcd: self.coordination.as_ref().map_or(self.me.etcd, |it| it.etcd_id()),
+            ..self.me.clone()
+        }
+    }
+
+    /// To the state machine, an agent of another cluster or another build is simply down. So is one that may have another etcd.
     fn can_work_with(&self, greeting: &Greeting) -> bool {
-        let peer = &greeting.address;
-        if greeting.cluster != self.me.cluster {
+        let (peer, etcds) = (&greeting.address, self.greeting().etcd.zip(greeting.etcd));
+        let has_other_etcd = etcds.is_some_and(|(own, theirs)| own != theirs);
+        self.coordination.iter().filter(|_| has_other_etcd).for_each(|it| it.doubt_etcd_id());
+        if greeting.cluster != self.me.cluster || has_other_etcd {
             self.warned_of_cluster.call_once(|| {
                 tracing::warn!(%peer, "an agent is of another cluster: its --cluster-id, its first five hosts or its etcd differ")
             });
@@ -227,11 +244,13 @@ impl Links {
             );
         }
         (greeting.cluster, greeting.build) == (self.me.cluster, self.me.build)
+            && etcds.is_some()
+            && !has_other_etcd
     }
 
     /// A break is not reported from here: the sender learns of it, and so does our own link if the sender died.
     async fn read(self: Arc<Self>, from: Address, mut stream: server::TlsStream<TcpStream>) {
-        let Ok(()) = self.me.send(&mut stream).await else { return };
+        let Ok(()) = self.greeting().send(&mut stream).await else { return };
         let error = loop {
             let mut told_at = None;
             let note_bytes = |message: &Message| {
@@ -330,7 +349,7 @@ impl Outbound {
         let handshake = async {
             socket.write_u8(self.lane as u8).await?;
             let mut stream = self.links.connector.connect(tidewarp_credentials::node_name(), socket).await?;
-            self.links.me.send(&mut stream).await?;
+            self.links.greeting().send(&mut stream).await?;
             let greeting = match Greeting::receive(&mut stream).await? {
                 Ok(greeting) if self.links.can_work_with(&greeting) => greeting,
                 _ => return Err(io::Error::other("the peer is of another cluster or another build")),

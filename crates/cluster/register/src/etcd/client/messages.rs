@@ -27,6 +27,7 @@ methods! {
     Status => "Maintenance/Status" -> StatusResponse;
     ListMembers => "Cluster/MemberList" -> ListMembersResponse;
     AddMember => "Cluster/MemberAdd" -> ();
+    PromoteMember => "Cluster/MemberPromote" -> ();
     RemoveMember => "Cluster/MemberRemove" -> ();
 }
 
@@ -39,6 +40,8 @@ pub struct Range {
 
 #[derive(Message)]
 pub struct RangeResponse {
+    #[prost(message, tag = 1)]
+    pub origin: Option<Origin>,
     #[prost(message, optional, tag = 2)]
     pub entry: Option<Entry>,
 }
@@ -182,12 +185,22 @@ pub struct Member {
     /// Empty until the member has started and caught up.
     #[prost(string, tag = 4)]
     pub client_url: String,
+    #[prost(bool, tag = 5)]
+    pub is_learner: bool,
 }
 
 #[derive(Message)]
 pub struct AddMember {
     #[prost(string, repeated, tag = 1)]
     pub peer_urls: Vec<String>,
+    #[prost(bool, tag = 2)]
+    pub is_learner: bool,
+}
+
+#[derive(Message)]
+pub struct PromoteMember {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
 }
 
 #[derive(Message)]

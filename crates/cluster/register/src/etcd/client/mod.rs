@@ -10,13 +10,13 @@ mod quota;
 mod settings;
 mod solitude;
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use channel::{Channel, Endpoint};
-use messages::{Compact, Entry, GrantLease, Put, Status, Transaction};
+use messages::{Compact, Entry, GrantLease, Put, Range, RangeResponse, Status, Transaction};
 pub use quota::Lack;
 use quota::Quota;
 pub use settings::EtcdTls;
@@ -55,7 +55,11 @@ pub enum History {
     Flush,
 }
 
+/// Is shown the id of each etcd that answers, with the record that it has, and says why if that etcd must not be used.
+pub type EtcdCheck = Arc<dyn Fn(u64, Option<&[u8]>) -> Result<(), String> + Send + Sync>;
+
 pub(crate) struct EtcdRegister {
+    pub check: Option<EtcdCheck>,
     endpoints: watch::Receiver<Vec<Endpoint>>,
     key: Bytes,
     history: History,
@@ -85,6 +89,7 @@ impl EtcdRegister {
     pub fn new(endpoints: watch::Receiver<Vec<Endpoint>>, cluster_name: &str, history: History) -> Self {
         let key = format!("{RECORD_PREFIX}{cluster_name}{RECORD_SUFFIX}").into();
         Self {
+            check: None,
             endpoints,
             key,
             history,
@@ -174,7 +179,8 @@ impl EtcdRegister {
         loop {
             let (endpoint, open, key) =
                 (endpoints[turn % endpoints.len()].clone(), open.take(), self.key.clone());
-            attempts.spawn(async move { (turn, attempt(&endpoint, open, key).await) });
+            let check = self.check.clone();
+            attempts.spawn(async move { (turn, attempt(&endpoint, open, key, check).await) });
             turn += 1;
             tokio::select! {
                 Some(Ok((turn, outcome))) = attempts.join_next() => match outcome {
@@ -228,12 +234,18 @@ async fn attempt(
     endpoint: &Endpoint,
     open: Option<Channel>,
     key: Bytes,
+    check: Option<EtcdCheck>,
 ) -> Result<(Channel, Option<Entry>), String> {
     let blame = |error| match error {
         Error::Unreachable(cause) => format!("etcd at {}: {cause}", endpoint.address),
         other => other.to_string(),
     };
     let channel = endpoint.reuse_or_connect(open).await.map_err(blame)?;
-    let entry = channel.get(key).await.map_err(blame)?;
+    let RangeResponse { origin, entry } = channel.call(Range { key }).await.map_err(blame)?;
+    if let Some(check) = check {
+        let record = entry.as_ref().map(|it| &it.value[..]);
+        check(origin.map_or(0, |it| it.cluster), record)
+            .map_err(|refusal| blame(Error::Unreachable(refusal)))?;
+    }
     Ok((channel, entry))
 }

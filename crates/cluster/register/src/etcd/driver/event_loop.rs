@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
 use super::gate::{self, Caller};
-use super::hosts::fingerprint;
+use super::hosts::{Host, fingerprint, name_of, position_of};
 use super::membership::{change_and_list, ping, reach_quorum};
 use super::port::Port;
 use super::postscript::Postscript;
@@ -65,14 +65,18 @@ impl EventLoop {
         peers: Option<&std::net::TcpListener>,
     ) -> crate::Result<Self> {
         let (hosts, fingerprint) = (settings.hosts.len(), fingerprint(&settings.hosts));
-        let voter_set = recall(&settings.folder, fingerprint)?.filter(|voter_set| voter_set.fits(hosts));
+        let voter_set = recall(&settings.folder, &settings.hosts)?.filter(|voter_set| voter_set.fits(hosts));
         let voter_set = voter_set.unwrap_or_else(|| VoterSet::first(hosts));
         let me = settings.me.unwrap_or(hosts);
         let event_loop = Self {
             supervisor: Supervisor::new(Duration::ZERO, me, hosts, voter_set.clone(), fastrand::u64(..))
                 .placed(settings.zone.clone(), settings.etcd.is_absolute()),
             origin: Instant::now(),
-            port: Arc::new(Port::new(&settings.credentials, fingerprint ^ settings.cluster)),
+            port: Arc::new(Port::new(
+                &settings.credentials,
+                fingerprint ^ settings.cluster,
+                settings.hosts.clone(),
+            )),
             peer_server: settings.member_credentials()?.etcd_peer_server()?,
             sockets: Arc::default(),
             outfit: Outfit {
@@ -178,7 +182,7 @@ impl EventLoop {
         }
         let (folder, voter_set) = (&self.settings.folder, self.supervisor.voter_set());
         if !voter_set.is_first() && !folder.join(VOTER_SET_FILE).exists() {
-            remember(folder, fingerprint(&self.settings.hosts), voter_set).ok();
+            remember(folder, &self.settings.hosts, voter_set).ok();
         }
     }
 
@@ -244,9 +248,7 @@ impl EventLoop {
             }
             Action::Remember(voter_set) => {
                 self.publish_endpoints();
-                if let Err(error) =
-                    remember(&self.settings.folder, fingerprint(&self.settings.hosts), &voter_set)
-                {
+                if let Err(error) = remember(&self.settings.folder, &self.settings.hosts, &voter_set) {
                     tracing::warn!(%error, "cannot save which hosts run etcd; the others will remind us");
                 }
             }
@@ -307,22 +309,28 @@ pub(super) async fn in_time<T, E: std::fmt::Display>(
 }
 
 /// A missing or damaged file is forgotten, since the others remind us. One of a later version must not be replaced.
-fn recall(folder: &Path, fingerprint: u64) -> Result<Option<VoterSet>, Unreadable> {
+fn recall(folder: &Path, hosts: &[Host]) -> Result<Option<VoterSet>, Unreadable> {
     let path = folder.join(VOTER_SET_FILE);
     let Ok(bytes) = fs::read(&path) else { return Ok(None) };
     VOTERS.body(&bytes).map_err(|unreadable| unreadable.named(format_args!("file {}", path.display())))?;
     let saved = Postscript::unpack_after::<(u64, VoterSet)>(VOTERS, &bytes);
     let Ok(((saved_for, mut voter_set), postscript)) = saved else { return Ok(None) };
-    voter_set.dead = postscript.dead;
-    Ok((saved_for == fingerprint).then_some(voter_set))
+    postscript.add_to(&mut voter_set);
+    let voter_set = (saved_for == fingerprint(hosts)).then(|| voter_set.renamed(position_of(hosts)));
+    // Positions hold only until the list is edited.
+    let has_positions = VOTERS.only(VOTERS.version).body(&bytes).is_err();
+    if let Some(voter_set) = voter_set.as_ref().filter(|it| has_positions && it.fits(hosts.len())) {
+        remember(folder, hosts, voter_set).ok();
+    }
+    Ok(voter_set)
 }
 
-fn remember(folder: &Path, fingerprint: u64, voter_set: &VoterSet) -> io::Result<()> {
+fn remember(folder: &Path, hosts: &[Host], voter_set: &VoterSet) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     let draft = folder.join(VOTER_SET_FILE).with_extension("draft");
     let mut file = File::create(&draft)?;
-    let postscript = Postscript { dead: voter_set.dead.clone() };
-    file.write_all(&postscript.pack_after(VOTERS, &(fingerprint, voter_set)))?;
+    let voter_set = voter_set.renamed(|host| name_of(hosts, host));
+    file.write_all(&Postscript::of(&voter_set).pack_after(VOTERS, &(fingerprint(hosts), &voter_set)))?;
     file.sync_all()?;
     fs::rename(draft, folder.join(VOTER_SET_FILE))?;
     File::open(folder)?.sync_all()

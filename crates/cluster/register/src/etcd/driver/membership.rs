@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewarp_format::REPLACEMENT;
 
-use super::hosts::{Host, identity_in, peer_urls};
-use crate::etcd::client::messages::{AddMember, ListMembers, RemoveMember, Transaction};
+use super::hosts::{Host, identity_in, name_of, peer_urls, position_of};
+use crate::etcd::client::messages::{AddMember, ListMembers, PromoteMember, RemoveMember, Transaction};
 use crate::etcd::client::{Channel, Endpoint};
 use crate::etcd::supervisor::{Change, Claim, Member, MemberList};
 use crate::{Error, Result};
@@ -27,11 +27,16 @@ pub(super) async fn change_and_list(
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     // etcd 3.4 lists members from local state. The read first brings that up to date.
-    let (_, claim) = read_claim(&channel).await?;
+    let (claim, position) = (read_claim(&channel, hosts).await?.1, position_of(hosts));
     let members = channel.call(ListMembers {}).await?.members.into_iter().map(|member| {
         let identity = member.peer_urls.iter().find_map(|url| identity_in(url));
-        let identity = identity.ok_or_else(|| Error::unreachable("a member is not ours"))?;
-        Ok(Member { id: member.id, identity, started: !member.client_url.is_empty() })
+        let identity = identity.ok_or_else(|| Error::unreachable("a member is not ours"))?.renamed(&position);
+        Ok(Member {
+            id: member.id,
+            identity,
+            started: !member.client_url.is_empty(),
+            is_learner: member.is_learner,
+        })
     });
     Ok(MemberList { claim, members: members.collect::<Result<_>>()? })
 }
@@ -50,14 +55,21 @@ pub(super) async fn reach_quorum(channel: &Channel) -> Result<()> {
 async fn apply(channel: &Channel, hosts: &[Host], change: Change) -> Result<()> {
     match change {
         Change::Remove(id) => channel.call(RemoveMember { id }).await,
-        Change::Add(identity) => {
+        Change::Promote(id) => channel.call(PromoteMember { id }).await,
+        Change::Add(identity) | Change::AddLearner(identity) => {
             let urls = peer_urls(hosts, identity).ok_or_else(|| Error::unreachable("the host is unknown"))?;
-            channel.call(AddMember { peer_urls: urls.into() }).await
+            channel
+                .call(AddMember {
+                    peer_urls: urls.into(),
+                    is_learner: matches!(change, Change::AddLearner(_)),
+                })
+                .await
         }
         Change::Claim { expected, new } => {
-            let (modified, claim) = read_claim(channel).await?;
+            let (modified, claim) = read_claim(channel, hosts).await?;
             if claim == expected {
-                let value = REPLACEMENT.pack(&new).into();
+                let add = new.add.renamed(|host| name_of(hosts, host));
+                let value = REPLACEMENT.pack(&Claim { add, ..new }).into();
                 channel.call(Transaction::put_if_unchanged(CLAIM_KEY, modified, value)).await?;
             }
             Ok(())
@@ -65,7 +77,8 @@ async fn apply(channel: &Channel, hosts: &[Host], change: Change) -> Result<()> 
     }
 }
 
-async fn read_claim(channel: &Channel) -> Result<(i64, Option<Claim>)> {
+async fn read_claim(channel: &Channel, hosts: &[Host]) -> Result<(i64, Option<Claim>)> {
     let Some(entry) = channel.get(CLAIM_KEY).await? else { return Ok((0, None)) };
-    Ok((entry.modified, Some(REPLACEMENT.unpack(&entry.value).map_err(Error::unreachable)?)))
+    let claim: Claim = REPLACEMENT.unpack(&entry.value).map_err(Error::unreachable)?;
+    Ok((entry.modified, Some(Claim { add: claim.add.renamed(position_of(hosts)), ..claim })))
 }

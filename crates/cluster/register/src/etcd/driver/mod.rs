@@ -180,6 +180,14 @@ impl Supervision {
         if !voter_set.awaited().is_empty() {
             return Error::Silent(self.names(voter_set.awaited())).to_string();
         }
+        if voter_set.is_being_handed_over() {
+            let living =
+                Vec::from_iter((0..self.settings.hosts.len()).filter(|it| !voter_set.dead.contains(it)));
+            return format!(
+                "etcd is changing its members, and needs all of these hosts: {}; if any is gone for good, declare it dead",
+                self.names(&living).join(", ")
+            );
+        }
         let without_etcd = self.names(&self.view.borrow().without_etcd).join(", ");
         if !without_etcd.is_empty() {
             return format!(
@@ -196,7 +204,7 @@ impl Supervision {
     }
 
     /// Takes the operator's word that these hosts are dead, forms a new etcd on the first of the
-    /// others, and returns once it answers. If the present one can do without them, it is replaced only by one that is better spread.
+    /// others, and returns once it answers. If the present one can do without them, its members change only if others are better spread.
     pub async fn declare_dead(&self, dead: &[usize]) -> Result<()> {
         if self.settings.me.is_some_and(|me| dead.contains(&me)) {
             return Err(Error::Settings("a host that was declared dead is the one answering".into()));
@@ -217,6 +225,7 @@ impl Supervision {
             if answers && self.voters() == voters {
                 return Ok(());
             }
+            timeout(PATIENCE / 2, view.wait_for(|it| !it.voter_set.is_being_handed_over())).await.ok();
         }
         loop {
             let Err(error) = self.register.read().await else { return Ok(()) };
@@ -233,7 +242,7 @@ impl Supervision {
         let awaits_zones = voter_set.is_first() && self.settings.zone.is_some();
         let left =
             voter_set.voters().iter().filter(|host| !dead.contains(host) && !without_etcd.contains(host));
-        !awaits_zones && voter_set.awaited().is_empty() && left.count() >= voter_set.majority()
+        !awaits_zones && voter_set.is_settled() && left.count() >= voter_set.majority()
     }
 
     /// Those that a change of voters awaits, or else the voters that are off and were not declared dead.

@@ -17,6 +17,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::gate::Caller;
+use super::hosts::{Host, name_of, position_of};
+use super::postscript::Postscript;
 use crate::etcd::supervisor::Report;
 
 /// Ends the name by which a client says whose etcd it wants.
@@ -26,26 +28,28 @@ pub(super) struct Port {
     connector: TlsConnector,
     pub server: Arc<ServerConfig>,
     pub fingerprint: u64,
+    hosts: Vec<Host>,
     warned: Once,
 }
 
-/// Hosts are named by their positions, which mean nothing to a holder of a different list.
+/// Its hosts go by [their names](name_of).
 #[derive(Serialize, Deserialize)]
 struct Envelope {
-    /// The voter set leaves these out, to keep the layout in which it is saved.
-    dead: std::collections::BTreeSet<crate::etcd::supervisor::HostId>,
+    /// The voter set leaves this out, to keep the layout in which it is saved.
+    postscript: Postscript,
     fingerprint: u64,
     report: Report,
 }
 
 impl Port {
-    pub fn new(credentials: &Credentials, fingerprint: u64) -> Self {
+    pub fn new(credentials: &Credentials, fingerprint: u64, hosts: Vec<Host>) -> Self {
         let mut server = Arc::unwrap_or_clone(credentials.node_server());
         server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         Self {
             connector: credentials.node_client().into(),
             server: server.into(),
             fingerprint,
+            hosts,
             warned: Once::new(),
         }
     }
@@ -75,8 +79,9 @@ impl Port {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         report: Report,
     ) -> io::Result<Report> {
-        let dead = report.voter_set.dead.clone();
-        let body = SUPERVISOR_REPORT.pack(&Envelope { fingerprint: self.fingerprint, report, dead });
+        let report = report.renamed(|host| name_of(&self.hosts, host));
+        let postscript = Postscript::of(&report.voter_set);
+        let body = SUPERVISOR_REPORT.pack(&Envelope { fingerprint: self.fingerprint, report, postscript });
         let length = u16::try_from(body.len()).map_err(io::Error::other)?;
         stream.write_all(&[&length.to_be_bytes()[..], &body].concat()).await?;
         stream.flush().await?;
@@ -92,7 +97,7 @@ impl Port {
         if theirs.fingerprint != self.fingerprint {
             return Err(io::Error::other("its list of hosts begins differently"));
         }
-        theirs.report.voter_set.dead = theirs.dead;
-        Ok(theirs.report)
+        theirs.postscript.add_to(&mut theirs.report.voter_set);
+        Ok(theirs.report.renamed(&position_of(&self.hosts)))
     }
 }

@@ -88,12 +88,16 @@ impl MemberProcess {
         let urls = |identity| peer_urls(&settings.hosts, identity).ok_or(io::Error::other("unknown host"));
         let mut cluster = Vec::new();
         for &member in members {
-            cluster.extend(urls(member)?.map(|url| format!("{}={url}", member_name(member))));
+            cluster
+                .extend(urls(member)?.map(|url| format!("{}={url}", member_name(&settings.hosts, member))));
         }
 
         let mut command = Command::new(&settings.etcd);
         command.current_dir(&private.path).env_clear().env("GOMAXPROCS", "2").args(TUNING);
-        command.args(["--name", &member_name(me)]).arg("--data-dir").arg(room.path().join(DATA_FOLDER));
+        command
+            .args(["--name", &member_name(&settings.hosts, me)])
+            .arg("--data-dir")
+            .arg(room.path().join(DATA_FOLDER));
         // The cluster's id is a hash of these URLs, and so differs from that of every earlier etcd.
         command.args(["--initial-cluster", &cluster.join(",")]);
         command.args(["--initial-cluster-state", if founding { "new" } else { "existing" }]);

@@ -1,6 +1,6 @@
 //! What is known of each host's fitness to run a member, so that the voters can be exchanged for better ones.
 //!
-//! An exchange is made as after a declaration in which nobody more is dead. A host that has a zone founds no etcd before
+//! Every living host must agree to an exchange, as after a declaration. A host that has a zone founds no etcd before
 //! the first: its disk may be old or empty, and the others may have made that exchange long ago.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,7 +44,7 @@ impl Candidates {
         self.0.remove(&host);
     }
 
-    /// The `present` voters, unless others among the `living` are better: they all have etcd, or outlive any one zone.
+    /// The `present` voters, unless others among the `living` are better: they all have etcd, outlive any one zone, or are more.
     pub fn best(&self, present: &BTreeSet<HostId>, living: &BTreeSet<HostId>) -> BTreeSet<HostId> {
         // A host with no zone may found an etcd on the first voters at any time.
         let all_have_zones = living.iter().all(|&host| self.zone_of(host).is_some());
@@ -54,9 +54,11 @@ impl Candidates {
             };
             let outlives_any_zone =
                 all_have_zones && voters.iter().all(|&voter| 2 * survivors(voter) > voters.len());
-            (!voters.iter().any(|&voter| self.lacks_etcd(voter)), outlives_any_zone)
+            (!voters.iter().any(|&voter| self.lacks_etcd(voter)), outlives_any_zone, voters.len())
         };
         let mut able: Vec<HostId> = living.iter().copied().filter(|&host| !self.lacks_etcd(host)).collect();
+        // Those that have members keep them, if that is as good.
+        able.sort_by_key(|host| !present.contains(host));
         let mut others = vec![first_few(&able)];
         // Each zone's first host, then each zone's second, and so on.
         let mut seen = BTreeMap::<_, usize>::new();

@@ -14,6 +14,7 @@
 //!
 //! None of this rests on time or on a disk; the timers only decide how soon things mend. An
 //! operator's declaration changes the voters, and that does rest on its being true (see [`VoterSet`]).
+//! While a serving etcd passes to other voters the second point does not hold, and so none is founded (see `handover.rs`).
 //!
 //! # Why cuts and pauses cost no member
 //!
@@ -22,6 +23,7 @@
 //! every voter's member has served, no cut and no pause of a machine brings about either.
 
 mod candidates;
+mod handover;
 mod replacement;
 mod report;
 mod voters;
@@ -30,9 +32,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use candidates::{Candidate, Candidates};
+use handover::Oversight;
 use replacement::Step;
 pub use replacement::{Change, Claim, Member, MemberList};
 pub use report::{HostId, Identity, Report, Standing};
+pub(crate) use voters::Handover;
 pub use voters::VoterSet;
 
 /// How often to call [`Supervisor::handle_tick`].
@@ -114,6 +118,7 @@ pub struct Supervisor {
     voter_set: VoterSet,
     candidates: Candidates,
     phase: Phase,
+    oversight: Oversight,
     /// The latest from each other voter, while it is fresh.
     heard: BTreeMap<HostId, (Duration, Standing)>,
     /// When each host last refused a connection, while that is fresh. Its supervisor is dead, and so its member is.
@@ -143,6 +148,7 @@ impl Supervisor {
             voter_set,
             phase: Phase::Introducing { unheard: others, until: now + INTRODUCTION },
             candidates: Candidates::default(),
+            oversight: Oversight::default(),
             heard: BTreeMap::new(),
             refusals: BTreeMap::new(),
             losses: BTreeSet::new(),
@@ -203,6 +209,7 @@ impl Supervisor {
             self.advance(now);
             self.ask(self.voter_set.voters() | self.voter_set.awaited());
         }
+        self.oversee_handover(now);
         if now >= self.next_gossip {
             if self.voter_set.voters().contains(&self.me) {
                 self.canvass();
@@ -212,7 +219,7 @@ impl Supervisor {
             }
             self.next_gossip = now + if self.me < self.hosts { GOSSIP } else { GUEST_GOSSIP };
             self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
-            let undecided = !self.voter_set.awaited().is_empty();
+            let undecided = !self.voter_set.is_settled();
             self.ask(if undecided { self.voter_set.voters().clone() } else { [self.gossip_turn].into() });
         }
     }
@@ -236,9 +243,10 @@ impl Supervisor {
         if report.voter_set.rank() > self.voter_set.rank() {
             self.adopt(now, report.voter_set.clone());
         } else {
-            let was_undecided = !self.voter_set.awaited().is_empty();
+            let stage = |it: &VoterSet| (it.awaited().is_empty(), it.is_settled());
+            let before = stage(&self.voter_set);
             self.voter_set.merge(&report.voter_set);
-            if was_undecided && self.voter_set.awaited().is_empty() {
+            if stage(&self.voter_set) != before {
                 self.actions.push_back(Action::Remember(self.voter_set.clone()));
             }
         }
@@ -249,6 +257,9 @@ impl Supervisor {
                 report.from,
                 Candidate { zone: report.zone, lacks_etcd: report.lacks_etcd },
             );
+        }
+        if report.from != self.me && self.voter_set.voters().contains(&report.from) {
+            self.heard.insert(report.from, (now, report.standing.clone()));
         }
         if self.weigh_losses(now) || self.exchange_voters_if_due(now) {
             return;
@@ -262,9 +273,6 @@ impl Supervisor {
         }
         if let Phase::Introducing { unheard, .. } = &mut self.phase {
             unheard.remove(&report.from);
-        }
-        if report.from != self.me && self.voter_set.voters().contains(&report.from) {
-            self.heard.insert(report.from, (now, report.standing));
         }
     }
 
@@ -282,7 +290,7 @@ impl Supervisor {
         }
     }
 
-    /// The same word while etcd still answers. A new etcd costs the record, so there is one only if it is better spread.
+    /// The same word while etcd still answers. The voters change only if others are better spread.
     /// Most of the present voters are among those that must agree, so this is safe even if the word is false.
     pub fn handle_losses(&mut self, dead: &[HostId]) {
         self.losses = dead.iter().copied().collect();
@@ -300,6 +308,9 @@ impl Supervisor {
 
     /// `None` if the member that was consulted did not reach a quorum in time.
     pub fn handle_member_list(&mut self, now: Duration, asker: Identity, member_list: Option<MemberList>) {
+        if self.oversight.asker == Some(asker) {
+            return member_list.iter().for_each(|it| self.tidy(it));
+        }
         let Phase::Joining { identity, via, founders, since, consulting } = &mut self.phase else { return };
         if *identity != asker {
             return;
@@ -309,7 +320,7 @@ impl Supervisor {
             self.phase = Phase::Resting { until: now };
             return;
         };
-        match member_list.next_step(asker, now < *since + TURN) {
+        match member_list.next_step(asker, now < *since + TURN, &self.voter_set) {
             Step::Make(change) => {
                 self.actions.push_back(Action::Consult { asker, via: via.host, change: Some(change) })
             }
@@ -364,7 +375,7 @@ impl Supervisor {
     /// only those may propose, at most one rival is ever agreed in its turn.
     fn may_exchange_voters(&self) -> bool {
         let is_introduced = !matches!(self.phase, Phase::Introducing { .. });
-        let is_agreed = !self.voter_set.is_first() && self.voter_set.awaited().is_empty();
+        let is_agreed = !self.voter_set.is_first() && self.voter_set.is_settled();
         self.awaits_zones() || is_introduced && is_agreed && self.voter_set.voters().contains(&self.me)
     }
 
@@ -386,7 +397,7 @@ impl Supervisor {
         }
         let living = self.living();
         let voters = self.hears_all(now, &living).then(|| self.better_voters(&living)).flatten();
-        voters.map(|voters| self.propose(now, voters, living)).is_some()
+        voters.is_some_and(|voters| self.exchange(now, voters, living))
     }
 
     /// Says whether it has proposed other voters.
@@ -401,8 +412,10 @@ impl Supervisor {
             return false;
         }
         self.losses.clear();
-        let voters = self.better_voters(&living).filter(|_| !lacks_zones);
-        voters.map(|voters| self.propose(now, voters, living)).is_some()
+        // During a handover, hosts that are only cut off may be a quorum by themselves.
+        let voters =
+            self.better_voters(&living).filter(|_| !lacks_zones && !self.voter_set.is_being_handed_over());
+        voters.is_some_and(|voters| self.exchange(now, voters, living))
     }
 
     fn hears_all(&self, now: Duration, hosts: &BTreeSet<HostId>) -> bool {
@@ -446,7 +459,7 @@ impl Supervisor {
             self.phase = Phase::Joining { identity, via, founders, since: now, consulting: true };
             return self.actions.push_back(Action::Consult { asker: identity, via: via.host, change: None });
         }
-        if self.awaits_zones() {
+        if self.awaits_zones() || self.voter_set.is_being_handed_over() {
             return;
         }
         let Phase::Offering { identity, majority_since } = &mut self.phase else { return };
@@ -482,7 +495,7 @@ impl Supervisor {
             matches!(standing, Standing::Member { founders, .. } if *founders == member.founders)
         });
         let members = 1 + fellows.count();
-        let is_deserted = hears_majority && members < majority;
+        let is_deserted = hears_majority && members < majority && !self.voter_set.is_being_handed_over();
         let is_silent = |&host: &&HostId| {
             *host != self.me && !self.heard.contains_key(host) && !self.refusals.contains_key(host)
         };
@@ -499,10 +512,12 @@ impl Supervisor {
     }
 
     fn adopt(&mut self, now: Duration, voter_set: VoterSet) {
-        if let Phase::Running(_) = self.phase {
-            self.actions.push_back(Action::Stop);
+        let is_kept = voter_set.handover.as_ref().is_some_and(|it| it.from.contains(&self.me))
+            && self.voter_set.hands_over_to(&voter_set);
+        if !is_kept || !matches!(self.phase, Phase::Running(_)) {
+            self.give_up_member(now);
         }
-        self.phase = Phase::Resting { until: now };
+        self.oversight = Oversight::default();
         self.heard.clear();
         self.losses.clear();
         voter_set.dead.iter().filter(|&&host| host != self.me).for_each(|&host| self.candidates.forget(host));

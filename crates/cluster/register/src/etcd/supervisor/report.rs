@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::VoterSet;
 
-/// A position in the list of hosts, which is the same on every machine.
+/// A position in this machine's list of hosts. Any greater number stands for a machine that is not on it.
 pub type HostId = usize;
 
 /// Names one run of one etcd process. It is drawn at random, kept only in memory and used at most
@@ -38,4 +38,25 @@ pub enum Standing {
         /// The first members of its etcd, by which one etcd is told from another.
         founders: Vec<Identity>,
     },
+}
+
+impl Identity {
+    pub(crate) fn renamed(self, name: impl Fn(HostId) -> HostId) -> Self {
+        Self { host: name(self.host), ..self }
+    }
+}
+
+impl Report {
+    pub(crate) fn renamed(self, name: impl Fn(HostId) -> HostId + Copy) -> Self {
+        let standing = match self.standing {
+            Standing::Aside => Standing::Aside,
+            Standing::Offering(identity) => Standing::Offering(identity.renamed(name)),
+            Standing::Member { identity, serving, founders } => Standing::Member {
+                identity: identity.renamed(name),
+                serving,
+                founders: founders.into_iter().map(|it| it.renamed(name)).collect(),
+            },
+        };
+        Self { from: name(self.from), voter_set: self.voter_set.renamed(name), standing, ..self }
+    }
 }

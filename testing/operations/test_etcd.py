@@ -1,0 +1,91 @@
+"""A cluster knows its own etcd from any other, and its voters by their names."""
+
+import json
+import shutil
+
+from conftest import release, until
+
+SHORT = 2_000_000
+
+
+def answer(cluster, path, machine=None):
+    return until(path, lambda: (it := cluster.ask(path, machine=machine))[0] == 200 and it[1])
+
+
+def members(cluster):
+    return {it for it in cluster.agents if json.loads(answer(cluster, "/agent", it))["etcd_pid"]}
+
+
+def await_votes(cluster, hosts):
+    """Each host saves the end of the change."""
+    councils = [cluster.site.folder / f"d{it}/etcd/council" for it in hosts]
+    until("every vote", lambda: all(it.exists() and b"gis_over\xf5" in it.read_bytes() for it in councils))
+    assert members(cluster) == set(hosts)
+
+
+def test_retired_hosts_get_their_votes_back_and_the_record_is_kept(site):
+    cluster = site.cluster([0, 1, 2]).start()
+    run = cluster.finished(1, end=SHORT, copies=3)
+    cluster.kill(1, 2)
+    cluster.run("retire", site.address(1), site.address(2))
+    lineage = answer(cluster, "/lineage")
+    shutil.rmtree(site.folder / "d2")
+    await_votes(cluster.start(1, 2), [0, 1, 2])
+    cluster.kill(0)
+    assert answer(cluster, "/lineage") == lineage
+    until("the run", lambda: cluster.status(run).get("state") == "finished")
+
+
+def test_a_voter_is_the_same_host_after_an_edit_of_the_list_and_after_an_upgrade(site):
+    hosts, living = list(range(8)), [6, 7]
+    cluster = site.cluster(hosts, program=release("5bfc0b4b")).start(0, 1, 2, *living)
+    cluster.kill(0, 1, 2)
+    cluster.run("retire", *map(site.address, range(6)))
+    cluster.kill()
+    cluster = site.cluster(hosts).start(*living)
+    lineage = answer(cluster, "/lineage")
+    cluster.kill(7)
+    cluster.hosts.remove(5)
+    cluster.boot(7)
+    assert (answer(cluster, "/lineage", 7), members(cluster)) == (lineage, {6})
+
+
+def test_a_cluster_moves_to_another_etcd_only_by_adoption_or_once_its_marks_are_removed(site):
+    old, new = site.etcd(), site.etcd(201, "--data-dir=second.etcd")
+    cluster = site.cluster([0], *old).start()
+    run = cluster.finished(1, end=SHORT, copies=1)
+    cluster.kill()
+    moved = site.cluster([0], *new)
+    moved.boot(0)
+    assert moved.agents[0].wait(60) == 2
+    assert "`saved/etcd-*`" in (site.folder / "agent0.log").read_text()
+
+    # Another address of the same etcd is no move.
+    cluster.options = ["--etcd", f"{old[1]},http://{site.network}.202:2379"]
+    assert list(cluster.start().states()) == [run]
+    cluster.kill()
+    for mark in site.folder.glob("d0/saved/etcd-*"):
+        mark.unlink()
+    assert list(moved.start().states()) == [run]
+
+
+def test_an_etcd_may_be_replaced_at_its_address(site):
+    options = site.etcd()
+    etcd, cluster = site.processes[-1], site.cluster([0, 1, 2], *options).start()
+    first = cluster.finished(1, end=SHORT, copies=3)
+    cluster.kill(2)
+    etcd.kill()
+    etcd.wait()
+    site.etcd(200, "--data-dir=second.etcd", "--initial-cluster-token=second")
+    second = cluster.start(2).finished(2, end=SHORT, copies=3)
+    assert set(cluster.states()) == {first, second}
+
+
+def test_a_new_machine_that_names_another_etcd_counts_as_down(site):
+    cluster = site.cluster([0, 1], *site.etcd()).start()
+    stray = site.cluster([0, 1], *site.etcd(201, "--data-dir=second.etcd"))
+    stray.boot(2)
+    until("a warning", lambda: "is of another cluster" in (site.folder / "agent2.log").read_text())
+    run = cluster.finished(1, end=SHORT)
+    assert len(json.loads(answer(cluster, "/cluster"))["machines"]) == 2
+    assert list(cluster.states()) == [run]
