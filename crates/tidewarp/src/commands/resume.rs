@@ -182,7 +182,12 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
                 cluster.look_after(options.recompute, &options.dead, &interrupt)?;
             }
             if has_new_copies {
-                cluster.set_copies(cluster.job.run, &interrupt).map_err(from_client)?;
+                match cluster.set_copies(cluster.job.run, &interrupt) {
+                    Err(error) if repeats_copies && cluster.has_deleted_its_run(&error) => {
+                        note("the cluster has deleted this run, so the folder has the only copy")
+                    }
+                    result => result.map_err(from_client)?,
+                }
             }
         }
         let has_the_run = has_new_copies

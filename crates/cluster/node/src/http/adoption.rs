@@ -136,11 +136,13 @@ pub(super) async fn adopt(
             .iter()
             .filter(|it| it.adoption == Ok(Adoption::Waiting) && it.kinship != Some(Kinship::Unknown)),
     );
+    let mut left_out = Vec::new();
     for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
         let new = some.iter().filter(|it| is_new(it)).map(|it| it.run).collect();
         let runs = some.iter().map(|it| (it.run, it.scenario)).collect();
         let give = |machine, order| api.give_order(machine, order);
-        Order { from: some[0].from, runs, entries: None }.carry_out(new, machines.up.clone(), give).await?;
+        let order = Order { from: some[0].from, runs, entries: None };
+        left_out.extend(order.carry_out(new, machines.up.clone(), give).await?);
     }
     let deletions = Vec::from_iter(found.iter().filter_map(|it| it.deletion.clone()));
     let adopt_deletion = |witness| api.obey(Command::AdoptDeletion(witness));
@@ -155,6 +157,11 @@ pub(super) async fn adopt(
         .iter_mut()
         .filter(|it| it.deletion.is_some())
         .for_each(|it| it.adoption = Ok(Adoption::DeletedHere));
+    if let Some((run, machine)) = left_out.first() {
+        return Err(Failure::unsure(format!(
+            "{machine} cannot read a manifest of run {run} that no other machine has. The other runs have been taken"
+        )));
+    }
     if let Some(Found { run, .. }) = found.iter().find(|it| it.kinship == Some(Kinship::Unknown)) {
         return Err(Failure::unsure(format!(
             "it is not yet known whether this cluster's run {run} needs those folders: its manifests are out of reach, or its files are still being read"
@@ -242,7 +249,20 @@ impl Api {
         let (mut deletions, mut witnesses) = (BTreeMap::<_, Deletion>::new(), Vec::new());
         let (mut inherited, mut deleted, mut retired) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         let mut folders = BTreeMap::new();
-        for (machine, portions) in answers.await? {
+        let answers = answers.await?;
+        let all =
+            || answers.iter().flat_map(|(machine, portions)| portions.iter().map(move |it| (machine, it)));
+        for (machine, portion) in all().filter(|(_, it)| !it.failing.is_empty()) {
+            let stands_in =
+                |it: &Portion| it.owner == portion.owner && !it.folders.is_empty() && it.failing.is_empty();
+            if !all().any(|(_, it)| stands_in(it)) {
+                let file = &portion.failing[0];
+                return Err(Failure::unsure(format!(
+                    "{machine} cannot read {file}, and no other machine has that catalog whole"
+                )));
+            }
+        }
+        for (machine, portions) in answers {
             // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
             for (portion, parent) in portions.iter().filter_map(|it| Some((it, Some(it.parent?)))) {
                 let is_later = |run| portions.iter().any(|it| it.owner == parent && it.deleted.contains(run));

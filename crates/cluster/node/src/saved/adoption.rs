@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use tidewarp_agent::Saved;
 use tidewarp_catalog::files::{self, Stored};
 use tidewarp_catalog::{Catalog, Item};
-use tidewarp_checkpoint::{Address, FileId, ManifestSummary, PieceStore, RunId, Share, Storage, StoreError};
+use tidewarp_checkpoint::{
+    Address, CheckpointId, FileId, ManifestSummary, Outcome, PieceStore, RunId, Share, Storage, StoreError,
+};
 
 use super::foreign::LONGEST_READING;
 use super::{ForeignCopy, Home, Owner};
@@ -39,17 +41,20 @@ pub(crate) struct Order {
 pub(crate) struct Account {
     entries: Vec<Item>,
     manifests: Vec<ManifestSummary>,
+    /// The manifests whose reads failed.
+    in_doubt: Vec<(RunId, CheckpointId)>,
 }
 
 impl Order {
     /// Has all the machines obey it, since one that has no file of a run may know of its cancel.
     /// The runs that are not `new` keep the entries that the cluster has, and gain only commands.
+    /// Gives the runs that stay foreign, each with a machine that cannot read a manifest which no other has.
     pub(crate) async fn carry_out<E, F: Future<Output = Result<Account, E>>>(
         self,
         new: BTreeSet<RunId>,
         machines: Vec<Address>,
         give: impl Fn(Address, Self) -> F,
-    ) -> Result<(), E> {
+    ) -> Result<Vec<(RunId, Address)>, E> {
         let give_all = |orders: Vec<(Address, Self)>| {
             let answers = stream::iter(orders).map(|(machine, order)| give(machine, order));
             answers.buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>()
@@ -57,11 +62,24 @@ impl Order {
         let accounts = give_all(machines.iter().map(|it| (it.clone(), self.clone())).collect()).await?;
         let mut catalog = Catalog::from_iter(accounts.iter().flat_map(|it| it.entries.clone()));
         let mut rounds = [BTreeMap::<_, Vec<_>>::new(), BTreeMap::new()];
+        let mut left_out = Vec::new();
         for (&run, &scenario) in &self.runs {
+            // A disk that cannot read one of the run's manifests gives only its pieces.
+            let doubts =
+                |it: &Account| Vec::from_iter(it.in_doubt.iter().filter(|it| it.0 == run).map(|it| it.1));
+            let (sound, failing): (Vec<_>, Vec<_>) =
+                machines.iter().zip(&accounts).partition(|(_, it)| doubts(it).is_empty());
             let of_run = |it: &Account| {
                 Vec::from_iter(it.manifests.iter().filter(|it| it.history.run == run).cloned())
             };
-            let disks = Vec::from_iter(accounts.iter().map(of_run));
+            let disks = Vec::from_iter(sound.iter().map(|(_, it)| of_run(it)));
+            let is_spare =
+                |id| disks.iter().flatten().any(|it| it.id == id || it.outcome == Outcome::Finished);
+            let all_of = |it| of_run(it).into_iter().map(|it| it.id).chain(doubts(it));
+            if let Some((machine, _)) = failing.iter().find(|(_, it)| !all_of(it).all(is_spare)) {
+                left_out.push((run, Address::clone(machine)));
+                continue;
+            }
             let found = tidewarp_coordinator::entry_on(&disks, catalog.entry(run));
             found.into_iter().for_each(|it| _ = catalog.merge(&it.into()));
             let item = match new.contains(&run) {
@@ -72,7 +90,7 @@ impl Order {
             let reach = |disk: &[ManifestSummary]| {
                 (disk.iter().map(|it| it.gvt).max(), disk.iter().any(|it| Some(it.id) == published))
             };
-            let mut holders = Vec::from_iter(machines.iter().zip(&disks));
+            let mut holders = Vec::from_iter(sound.iter().map(|it| it.0).zip(&disks));
             holders.sort_by_key(|(_, disk)| std::cmp::Reverse(reach(disk)));
             // Some machine must take the entry or the commands of a run of which no intact manifest has come.
             holders.truncate(disks.iter().filter(|it| !it.is_empty()).count().max(item.is_some().into()));
@@ -86,7 +104,7 @@ impl Order {
             });
             give_all(orders.collect()).await?;
         }
-        Ok(())
+        Ok(left_out)
     }
 
     /// As few as fit the bodies of requests. Each run comes with its scenario, and what the catalog is to gain.
@@ -151,11 +169,11 @@ impl Home {
         for mut folder in self.other_folders()?.filter(|folder| folder.owner == order.from) {
             let (copies, catalog) = (
                 ForeignCopy::all_in(&mut folder, self, &order.runs, Instant::now() + LONGEST_READING)?,
-                files::read(&*folder.storage)?.catalog,
+                folder.catalog()?,
             );
-            if let Some(copy) = copies.iter().find(|it| it.is_in_doubt) {
-                return Err(io::Error::other(format!("a manifest of run {} cannot be read", copy.run)));
-            }
+            account
+                .in_doubt
+                .extend(copies.iter().flat_map(|copy| copy.in_doubt.iter().map(|&id| (copy.run, id))));
             // That may be the cancel of a run which this disk had yet to list.
             let items = order.runs.iter().filter_map(|(&run, &scenario)| {
                 catalog.get(run).filter(|it| it.entry().is_none_or(|it| it.history.scenario == scenario))
@@ -170,6 +188,9 @@ impl Home {
         }
         account.manifests.extend(shares.iter().map(|it| it.manifest.clone()));
         let Some(entries) = &order.entries else { return Ok(account) };
+        if let Some((run, _)) = account.in_doubt.first() {
+            return Err(io::Error::other(format!("a manifest of run {run} cannot be read")));
+        }
 
         gained.runs.epoch = account.manifests.iter().map(|it| it.id.epoch).max().unwrap_or_default();
         PieceStore(self).keep_epoch(gained.runs.epoch)?;

@@ -20,6 +20,8 @@ use crate::os::SharedStorage;
 
 const MACHINES: [&str; 3] = ["a", "b", "c"];
 const SEEDS: u64 = 60;
+/// Reads of a file with these bytes fail.
+const BAD_SECTOR: &[u8] = b"bad sector";
 
 /// A machine's disk, or one of its folders. All the machines lose power once `writes_left` is used up.
 #[derive(Clone, Default)]
@@ -49,7 +51,8 @@ impl Storage for Disk {
     }
     fn get(&self, name: &str) -> io::Result<Bytes> {
         let files = self.files.lock().unwrap();
-        files.get(&(self.suffix.clone(), name.into())).cloned().ok_or(io::ErrorKind::NotFound.into())
+        let bytes = files.get(&(self.suffix.clone(), name.into())).ok_or(io::ErrorKind::NotFound)?;
+        if bytes == BAD_SECTOR { Err(io::ErrorKind::Other.into()) } else { Ok(bytes.clone()) }
     }
     fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
         self.get(name).map(|it| it.slice(..bytes.min(it.len())))
@@ -168,7 +171,7 @@ impl Site {
         self.runs.iter().map(|it| (it.last.run(), HISTORY.scenario)).collect()
     }
 
-    fn adopt(&self, homes: &[Home]) -> io::Result<()> {
+    fn adopt(&self, homes: &[Home]) -> io::Result<Vec<(RunId, Address)>> {
         let is_new = |run: &RunId| homes.iter().all(|it| entry_in(it, *run).is_none());
         let give = |machine: Address, order: Order| {
             let home = &homes[MACHINES.iter().position(|it| **it == *machine).unwrap()];
@@ -267,4 +270,46 @@ fn a_power_cut_at_any_write_leaves_each_run_wholly_adopted_or_foreign_and_a_repe
         }
     }
     assert!(partly_adopted > 0 && cuts_in_a_start > 0);
+}
+
+#[test]
+fn a_file_that_cannot_be_read_keeps_out_only_a_run_that_no_other_disk_can_give() {
+    let mut outcomes = BTreeSet::new();
+    for (seed, machine) in (0..SEEDS).zip((0..MACHINES.len()).cycle()) {
+        let untouched = Site::draw(seed);
+        let is_read = |name: &String| name.ends_with(".manifest") || files::is_catalogs(name);
+        let names = untouched.disks[machine].list().unwrap();
+        for name in names.iter().filter(|it| is_read(it)) {
+            let site = untouched.copy();
+            site.disks[machine].put(name, BAD_SECTOR).unwrap();
+            let homes = site.start(usize::MAX).unwrap();
+            assert_eq!(
+                homes[machine].portions().unwrap()[0].failing.len(),
+                usize::from(files::is_catalogs(name))
+            );
+            let left_out = site.adopt(&homes).unwrap();
+            let others = site.disks.iter().enumerate().filter(|it| it.0 != machine);
+            let elsewhere = BTreeSet::from_iter(others.flat_map(|it| it.1.list().unwrap()));
+            let at_home = BTreeSet::from_iter(homes.iter().flat_map(|it| it.list().unwrap()));
+            for Run { last, .. } in &site.runs {
+                let is_its =
+                    |it: &&String| it.starts_with(&last.run().to_string()) && it.ends_with(".manifest");
+                let entry = homes.iter().find_map(|it| entry_in(it, last.run()));
+                outcomes.insert(entry.is_some());
+                let Some(entry) = entry else {
+                    assert_eq!(left_out, [(last.run(), MACHINES[machine].into())], "seed {seed}, {name}");
+                    assert!(is_its(&name) && names.iter().filter(is_its).any(|it| !elsewhere.contains(it)));
+                    assert_eq!(at_home.iter().find(is_its), None);
+                    continue;
+                };
+                assert!(entry.gvt == last.gvt || files::is_catalogs(name), "seed {seed}, {name}");
+                assert!(last.pieces().all(|it| at_home.contains(&it.id.to_string())));
+                assert!(
+                    at_home.contains(&format!("{}-{}.manifest", last.run(), last.id)),
+                    "seed {seed}, {name}"
+                );
+            }
+        }
+    }
+    assert_eq!(outcomes.len(), 2);
 }

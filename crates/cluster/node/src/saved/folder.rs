@@ -6,7 +6,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewarp_catalog::{Item, files};
+use tidewarp_catalog::{Catalog, Item, files};
 use tidewarp_checkpoint::{ClusterId, Lineage, RunId, Tombstones, is_stores_name, run_of};
 use tidewarp_legacy::disk::{Translation, name_parts, translate};
 
@@ -27,6 +27,8 @@ pub struct SavedFolder {
     pub(super) names: Vec<String>,
     /// If it has runs in format 0. This is then its `storage` too.
     pub(super) translation: Option<Arc<Translation>>,
+    /// The files of its catalog that are passed over, since their reads fail.
+    pub(super) unread: BTreeSet<String>,
 }
 
 impl SavedFolder {
@@ -55,7 +57,24 @@ impl SavedFolder {
         let translation = translate(&storage, &names).ok().flatten().map(Arc::new);
         let storage = translation.clone().map_or(storage, |it| it as SharedStorage);
         let marks = Marks::read(&names);
-        Ok(Self { names, storage, owner: marks.as_ref().map(|it| it.cluster), marks, suffix, translation })
+        let (owner, unread) = (marks.as_ref().map(|it| it.cluster), BTreeSet::new());
+        Ok(Self { names, storage, owner, marks, suffix, translation, unread })
+    }
+
+    /// For a folder that is not served. Other machines' catalogs must then stand in for this one.
+    pub(super) fn pass_over_failing_files(&mut self) {
+        let fails =
+            |name: &String| self.storage.get(name).is_err_and(|it| it.kind() != io::ErrorKind::NotFound);
+        let catalogs = self.names.iter().filter(|it| files::is_catalogs(it) || deleter(it).is_some());
+        self.unread = catalogs.filter(|it| fails(it)).cloned().collect();
+    }
+
+    pub(super) fn catalog(&self) -> io::Result<Catalog> {
+        self.catalog_in(files::is_catalogs)
+    }
+
+    fn catalog_in(&self, is_wanted: impl Fn(&str) -> bool) -> io::Result<Catalog> {
+        Ok(files::read_where(&*self.storage, |name| is_wanted(name) && !self.unread.contains(name))?.catalog)
     }
 
     /// The clusters whose disks an earlier release gave to its own.
@@ -92,9 +111,8 @@ impl SavedFolder {
         let is_retired = |name: &str| {
             deleter(name).is_some_and(|former| cluster == Some(former) || cluster.or(self.owner).is_none())
         };
-        let present =
-            if cluster == self.owner { files::read(&*self.storage)? } else { Default::default() }.catalog;
-        let retired = files::read_where(&*self.storage, is_retired)?.catalog.tombstones();
+        let present = if cluster == self.owner { self.catalog()? } else { Catalog::default() };
+        let retired = self.catalog_in(is_retired)?.tombstones();
         // An earlier release may have let an id be used again.
         let standing = retired.iter().filter(|it| present.entry(it.run).is_none());
         Ok(standing.chain(present.tombstones().iter()).collect())
@@ -137,6 +155,12 @@ impl SavedFolder {
         ))
     }
 
+    /// Whether its catalog has all that the other's has, and more. If either cannot be read, that is not known.
+    fn has_outgrown(&self, other: &Self) -> bool {
+        let (Ok(mut own), Ok(theirs)) = (self.catalog(), other.catalog()) else { return false };
+        own != theirs && theirs.items().all(|item| !own.merge(item))
+    }
+
     /// Their catalogs do not show how the cluster began.
     pub(super) fn is_an_earlier_releases(&self) -> bool {
         self.marks.as_ref().is_some_and(|it| it.register.is_none())
@@ -160,8 +184,12 @@ impl SavedFolder {
 pub(super) fn choose_home<'a>(
     own: &[(&'a SavedFolder, &'a Marks)],
 ) -> io::Result<Option<(&'a SavedFolder, &'a Marks)>> {
+    let is_in_place = |folder: &SavedFolder| folder.names.contains(&place_mark(&folder.suffix));
     let rank = |&(folder, marks): &(&SavedFolder, &Marks)| {
-        (folder.has_history(), folder.names.contains(&place_mark(&folder.suffix)), marks.turn)
+        // Each disk counts its own turns, so those of a backup from another say nothing.
+        let mut rivals = own.iter().map(|it| it.0).filter(|it| it.suffix != folder.suffix && is_in_place(it));
+        let is_outgrown = rivals.any(|rival| rival.has_history() && rival.has_outgrown(folder));
+        (folder.has_history(), is_in_place(folder), !is_outgrown, marks.turn)
     };
     let ranks = Vec::from_iter(own.iter().map(rank));
     let best = Vec::from_iter(own.iter().zip(&ranks).filter(|(_, it)| Some(*it) == ranks.iter().max()));

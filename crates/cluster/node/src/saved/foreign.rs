@@ -5,9 +5,9 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Decisions, Entry, Grounds, Item, Stamp, Witness, files};
+use tidewarp_catalog::{Decisions, Entry, Grounds, Item, Stamp, Witness};
 use tidewarp_checkpoint::{
-    ClusterId, FileId, HistoryId, Manifest, Outcome, PieceStore, RunId, StopReason, Storage,
+    CheckpointId, ClusterId, FileId, HistoryId, Manifest, Outcome, PieceStore, RunId, StopReason, Storage,
 };
 use tidewarp_legacy::disk::part_named;
 use tidewarp_messages::Provenance;
@@ -23,6 +23,8 @@ pub(crate) struct Portion {
     pub owner: Owner,
     /// The names of that cluster's folders. The one that the agent serves is never among them.
     pub folders: Vec<String>,
+    /// The files of their catalogs that have been passed over, since their reads fail.
+    pub failing: Vec<String>,
     /// The cluster that an earlier release made that one of.
     pub parent: Option<ClusterId>,
     /// Those of which it has any file, each with the scenarios that its pieces name.
@@ -69,10 +71,13 @@ impl Home {
                 portion.deleted.extend(deleted);
             }
             let Some(portion) = portions.get_mut(&folder.owner).filter(|_| !is_home) else { continue };
+            self.outrank(&folder)?;
+            portion
+                .failing
+                .extend(folder.unread.iter().map(|it| format!("{}/{it}", self.name_of(&folder.suffix))));
             portion.folders.push(self.name_of(&folder.suffix));
             portion.parent = portion.parent.or(folder.forebears().last());
-            let (contents, catalog) =
-                (PieceStore(&*folder.storage).contents()?, files::read(&*folder.storage)?.catalog);
+            let (contents, catalog) = (PieceStore(&*folder.storage).contents()?, folder.catalog()?);
             portion.decisions.extend(catalog.entries().map(|it| (it.history, it.decisions.clone())));
             portion.witnesses.extend(catalog.entries().map(Witness::of));
             portion.grounds.extend(catalog.items().filter_map(|item| match item {
@@ -121,8 +126,8 @@ pub(crate) struct ForeignCopy {
     pub(super) manifests: Vec<Manifest>,
     /// The folder's files that the home lacks.
     pub(super) lacking: BTreeSet<FileId>,
-    /// Whether the read of a manifest failed.
-    pub(super) is_in_doubt: bool,
+    /// The manifests whose reads failed.
+    pub(super) in_doubt: Vec<CheckpointId>,
     /// Whether the home has files of the same names that are yet to be found intact.
     has_unread_files: bool,
     /// When the folder's catalog says that it was submitted.
@@ -139,7 +144,7 @@ impl ForeignCopy {
         folder.learn(runs);
         let (store, at_home) = (PieceStore(&*folder.storage), BTreeSet::from_iter(home.list()?));
         let (contents, twins, mut copies) = (store.contents()?, home.twins_in(folder)?, BTreeMap::new());
-        let catalog = files::read(&*folder.storage)?.catalog;
+        let catalog = folder.catalog()?;
         let manifests = contents.manifests.iter().map(|&(run, id)| FileId::Manifest(run, id));
         let files = manifests.chain(contents.pieces.iter().copied().map(FileId::Piece));
         for file in files.filter(|file| runs.contains_key(&file.run())) {
@@ -160,7 +165,11 @@ impl ForeignCopy {
             if let FileId::Manifest(run, id) = file {
                 match store.manifest(run, id) {
                     Ok(manifest) => copy.manifests.push(manifest),
-                    Err(error) => copy.is_in_doubt |= error.leaves_doubt(),
+                    Err(error) if error.leaves_doubt() => {
+                        copy.in_doubt.push(id);
+                        copy.lacking.remove(&file);
+                    }
+                    Err(_) => {}
                 }
             }
         }
@@ -173,7 +182,7 @@ impl ForeignCopy {
             run,
             manifests: Vec::new(),
             lacking: BTreeSet::new(),
-            is_in_doubt: false,
+            in_doubt: Vec::new(),
             has_unread_files: false,
             submitted,
         }
@@ -181,7 +190,7 @@ impl ForeignCopy {
 
     /// `None` if it takes the published manifest to tell, and the folder does not have that.
     pub(crate) fn kinship_by(&self, entry: &Entry) -> Option<Kinship> {
-        let is_known = !self.is_in_doubt && !self.has_unread_files;
+        let is_known = self.in_doubt.is_empty() && !self.has_unread_files;
         let adds_nothing =
             is_known && self.lacking.is_empty() && self.manifests.iter().all(|it| it.gvt <= entry.gvt);
         if let Some(published) = self.manifests.iter().find(|it| it.id == entry.manifest) {
@@ -198,7 +207,7 @@ impl ForeignCopy {
     pub(crate) fn kinship_without_manifest(&self, entry: &Entry) -> Kinship {
         let is_lost = matches!(&entry.outcome, Outcome::Stopped { reason } if reason.is_loss());
         match () {
-            () if !is_lost || self.is_in_doubt => Kinship::Unknown,
+            () if !is_lost || !self.in_doubt.is_empty() => Kinship::Unknown,
             () if self.lacking.is_empty() && !self.has_unread_files => Kinship::Redundant,
             () if !self.lacking.is_empty() && self.submitted == Some(entry.submitted) => Kinship::Needed,
             () => Kinship::Unknown,
@@ -219,7 +228,8 @@ impl ForeignCopy {
         let lasts = |file: &FileId| matches!(file, FileId::Piece(piece) if piece.kind.cut().is_none());
         if !self.manifests.iter().all(|it| it.agrees_with(published)) || ahead().any(may_diverge) {
             Kinship::Rival
-        } else if self.is_in_doubt {
+        } else if !published.is_final() && self.in_doubt.iter().any(|&it| it != published.id) {
+            // It may be further on.
             Kinship::Unknown
         } else if ahead().chain([published]).any(lacks_some_of) || self.lacking.iter().any(lasts) {
             Kinship::Needed

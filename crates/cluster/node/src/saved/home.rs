@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -35,7 +35,9 @@ pub(crate) struct Home {
     pub(super) suffix: String,
     storage: SharedStorage,
     label: String,
-    served: String,
+    line: Line,
+    /// See [`Line::mark`].
+    turn: AtomicU32,
     place: String,
     is_marked: AtomicBool,
     /// Whether the cluster's id is the hash of its hosts.
@@ -83,7 +85,8 @@ impl Home {
         volume.remove_half_written(&suffix);
         let home = Self {
             label: own.map_or_else(|| format!("{LABEL}{cluster}"), |(_, it)| it.label.clone()),
-            served: line.mark(turn.unwrap_or(0)),
+            line,
+            turn: turn.unwrap_or(0).into(),
             place: place_mark(&suffix),
             is_original: line.shift() == 0,
             earlier_hosts: own.filter(|(it, _)| it.is_an_earlier_releases()).map(|(_, it)| it.labelled_hosts),
@@ -117,7 +120,27 @@ impl Home {
     }
 
     pub(super) fn folders(&self) -> io::Result<Vec<SavedFolder>> {
-        SavedFolder::all_on(&*self.volume)
+        let mut folders = SavedFolder::all_on(&*self.volume)?;
+        folders
+            .iter_mut()
+            .filter(|it| it.suffix != self.suffix)
+            .for_each(SavedFolder::pass_over_failing_files);
+        Ok(folders)
+    }
+
+    /// An operator may remove a folder that has been named as another, so it must not be served after a restart.
+    pub(super) fn outrank(&self, other: &SavedFolder) -> io::Result<()> {
+        let marks = other.marks.as_ref().filter(|it| it.cluster == self.line.cluster());
+        let Some(turn) = marks.map(|it| it.turn.saturating_add(1)) else { return Ok(()) };
+        if turn > self.turn.load(SeqCst) {
+            self.put(&self.line.mark(turn), &[])?;
+            self.turn.fetch_max(turn, SeqCst);
+        }
+        Ok(())
+    }
+
+    fn served(&self) -> String {
+        self.line.mark(self.turn.load(SeqCst))
     }
 
     /// It lists none of their files.
@@ -148,7 +171,7 @@ impl Home {
                     stale.for_each(|name| _ = self.storage.delete(name));
                 }
             };
-            renew(&self.served, |it| parse_served(it).is_some());
+            renew(&self.served(), |it| parse_served(it).is_some());
             renew(&self.place, is_place_mark);
             if !names.contains(&self.label) {
                 self.storage.put(&self.label, &[])?;
@@ -196,7 +219,7 @@ impl Storage for Home {
     /// A mark may vanish under a living agent like any other file, and is then made again.
     fn list(&self) -> io::Result<Vec<String>> {
         let names = self.storage.list()?;
-        if ![&self.label, &self.served, &self.place].into_iter().all(|mark| names.contains(mark))
+        if ![&self.label, &self.served(), &self.place].into_iter().all(|mark| names.contains(mark))
             && self.is_marked.swap(false, SeqCst)
         {
             self.marked().ok();

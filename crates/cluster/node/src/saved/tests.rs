@@ -199,6 +199,25 @@ fn a_backup_that_is_restored_beside_the_home_is_never_served() {
     }
 }
 
+#[test]
+fn nor_is_one_from_another_disk_that_has_its_own_name_and_a_higher_turn() {
+    for (backup, is_seen_at_work) in [(&[1][..], false), (&[1, 2], true), (&[1, 3], true)] {
+        let data = tempfile::tempdir().unwrap();
+        let live = home(data.path(), HERE);
+        keep_deletions(&live, &[1, 2]);
+        let suffix = format!("-{HERE}");
+        let restored = DataFolder(data.path().into()).open(&suffix);
+        for mark in [format!("cluster-{HERE}"), line(HERE.0, None).mark(3), marks::place_mark(&suffix)] {
+            restored.put(&mark, b"").unwrap();
+        }
+        keep_deletions(&*restored, backup);
+        if is_seen_at_work {
+            assert_eq!(live.portions().unwrap()[0].folders, [format!("saved{suffix}")]);
+        }
+        (0..2).for_each(|_| assert_eq!(home(data.path(), HERE).name(), "saved"));
+    }
+}
+
 /// No file can be read where a folder is.
 #[test]
 fn a_read_that_fails_does_not_pass_for_an_empty_catalog_or_a_finished_adoption() {

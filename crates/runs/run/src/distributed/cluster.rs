@@ -257,6 +257,10 @@ impl Cluster {
         self.run_errand(run.resume(copies, false, &[]), interrupt)
     }
 
+    pub fn has_deleted_its_run(&self, failure: &Error) -> bool {
+        Run { agents: self.agents.clone(), id: self.job.run }.is_deleted_by(failure)
+    }
+
     pub fn delete(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
         let run = Run { agents: self.agents.clone(), id };
         self.run_errand(async { run.delete(&run.ticket().await?).await }, interrupt)
