@@ -46,7 +46,7 @@ It also took a patch's base for current while the run's heads were, though setti
 
 - It is more lines, where fewer were expected. The frozen cancels, the item for a call-off and the departures above take more than the comparisons did.
 - The superseded ids only grow, by eight bytes a command, so a run takes 10,000. To forget the oldest would let a very old disk bring back its cancel.
-- A resumption that is given while the list is incomplete no longer lifts a cancel that only an unheard disk has. Dates could prove that order, and a ticket cannot.
+- A resumption that is given while the list is incomplete no longer lifts a cancel that only an unheard disk has. Dates could prove that order, and a ticket could not, until it was [given some bits of the lineage](bugs/known-k65-acknowledged-resumption-is-undone.md).
 - A stale ticket passes for current once in four thousand million times.
 
 ## Earlier releases

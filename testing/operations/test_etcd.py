@@ -1,9 +1,12 @@
 """A cluster knows its own etcd from any other, and its voters by their names."""
 
+import http.client
 import json
 import shutil
+import signal
+from contextlib import closing
 
-from conftest import release, until
+from conftest import until
 
 SHORT = 2_000_000
 
@@ -36,13 +39,11 @@ def test_retired_hosts_get_their_votes_back_and_the_record_is_kept(site):
     until("the run", lambda: cluster.status(run).get("state") == "finished")
 
 
-def test_a_voter_is_the_same_host_after_an_edit_of_the_list_and_after_an_upgrade(site):
+def test_a_voter_is_the_same_host_after_an_edit_of_the_list(site):
     hosts, living = list(range(8)), [6, 7]
-    cluster = site.cluster(hosts, program=release("5bfc0b4b")).start(0, 1, 2, *living)
+    cluster = site.cluster(hosts).start(0, 1, 2, *living)
     cluster.kill(0, 1, 2)
     cluster.run("retire", *map(site.address, range(6)))
-    cluster.kill()
-    cluster = site.cluster(hosts).start(*living)
     lineage = answer(cluster, "/lineage")
     cluster.kill(7)
     cluster.hosts.remove(5)
@@ -89,3 +90,36 @@ def test_a_new_machine_that_names_another_etcd_counts_as_down(site):
     run = cluster.finished(1, end=SHORT)
     assert len(json.loads(answer(cluster, "/cluster"))["machines"]) == 2
     assert list(cluster.states()) == [run]
+
+
+def test_every_answer_names_the_hosts_that_etcd_needs(site):
+    cluster = site.cluster([0, 1, 2]).start()
+    cluster.await_one_coordinator()
+    coordinator = json.loads(answer(cluster, "/agent"))["coordinator"]
+    survivor = next(it for it in cluster.hosts if site.address(it) != coordinator)
+    cluster.kill(*(it for it in cluster.hosts if it != survivor))
+    status, text = cluster.ask("/cluster")
+    assert status == 503 and b"etcd needs 2 of these hosts" in text
+
+
+def test_hosts_that_are_only_paused_cannot_be_retired(site):
+    cluster = site.cluster([0, 1, 2]).start()
+    until("three members", lambda: len(members(cluster)) == 3)
+    for host in (1, 2):
+        cluster.agents[host].send_signal(signal.SIGSTOP)
+    declaration = {"dead": [site.address(1), site.address(2)]}
+    assert cluster.ask("/retire", "POST", declaration, machine=0)[0] == 409
+    cluster.kill(1, 2)
+    assert cluster.order("/retire", "POST", declaration) == 204
+
+
+def test_health_says_what_is_in_the_way_only_to_those_with_a_token(site):
+    options = site.etcd()
+    owner = site.cluster([0], *options).start().identity()
+    other = site.cluster([1], *options)
+    other.boot(1)
+    until("the reason", lambda: owner in str(other.ask("/health")[1]))
+    with closing(http.client.HTTPSConnection(site.address(1), timeout=30, context=site.tls)) as link:
+        link.request("GET", "/health")
+        told = link.getresponse()
+        assert told.status == 503 and owner.encode() not in told.read()

@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import socket
+import time
 from contextlib import closing
 
 import pytest
@@ -123,6 +124,40 @@ def test_a_resumption_that_cannot_be_carried_out_leaves_a_run_going(site):
     run = cluster.submit(1, work_ns=10_000_000, patience={"secs": 600, "nanos": 0})
     assert cluster.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 3}}) == 410
     assert cluster.states() == {run: "running"}
+
+
+def test_a_resumption_that_fails_costs_a_run_no_turn(site):
+    cluster = site.cluster([0, 1]).start()
+    first, later = (cluster.submit(seed, work_ns=10_000_000, runs_at_once=1) for seed in (1, 2))
+    assert cluster.order(f"/runs/{first}/resume", "POST", {"settings": {"copies": 3, "held": True}}) == 410
+    assert cluster.states() == {first: "running", later: "queued"}
+
+
+def test_resume_waits_for_more_machines_only_for_the_patience_that_it_is_given(site):
+    cluster = site.cluster([0, 1]).start()
+    cluster.run("run", short_scenario(site), "--patience", "1h", "--no-report", "--out", "out")
+    assert "too few machines" in site.run("resume", "out", "--no-report", "--copies", 3, "--patience", "1s", code=3).stderr
+
+
+@pytest.mark.parametrize("delay", [0, 0.05, 0.3])
+def test_cancel_stops_a_local_resume_that_is_only_starting(site, delay):
+    """The resumption is held up from when its agents can be found, so the cancel comes before it, or races with it."""
+    site.environment["TIDEWARP_HOLD"] = str(hold := site.folder / "hold")
+    hold.write_text("1")
+    first = site.spawn("run", "run", site.scenario(1), "--workers", 2, "--no-report", "--out", "out")
+    until("the hold", lambda: "Held at" in (site.folder / "run.log").read_text())
+    site.run("cancel", "out")
+    assert first.wait(60) == 3
+    (agents := site.folder / "out/cluster.json").unlink(missing_ok=True)
+    resume = site.spawn("resume", "resume", "out", "--no-report")
+    while not agents.exists():
+        assert resume.poll() is None
+    resume.send_signal(signal.SIGSTOP)
+    cancel = site.spawn("cancel", "cancel", "out", "--reason", "lunch")
+    time.sleep(delay)
+    resume.send_signal(signal.SIGCONT)
+    assert (cancel.wait(120), resume.wait(120)) == (0, 3)
+    assert json.loads((site.folder / "out/summary.json").read_text())["state"] == "stopped"
 
 
 def test_a_run_that_is_given_more_memory_than_is_free_goes_back_to_the_queue(site):

@@ -76,7 +76,10 @@ impl Api {
             }
         }
         if !hosts.is_empty() && !request.was_passed_on() {
-            self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
+            self.context.coordination.declare_dead(&hosts).await.map_err(|error| match error {
+                tidewarp_register::Error::Alive(_) => Failure::new(StatusCode::CONFLICT, error),
+                _ => Failure::unsure(error),
+            })?;
         }
         Ok([known, unknown].concat())
     }

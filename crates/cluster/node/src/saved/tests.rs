@@ -280,3 +280,15 @@ fn a_users_file_is_no_mark() {
         assert_eq!(own.folders().unwrap()[0].owner, Some(HERE));
     }
 }
+
+#[test]
+fn an_earlier_releases_disk_vouches_only_for_hosts_that_are_all_awaited() {
+    let (data, machines) = (tempfile::tempdir().unwrap(), |names: &str| {
+        Vec::from_iter(names.chars().map(|it| it.to_string().into()))
+    });
+    let cluster = ClusterId::of(&machines("abc"), None);
+    RealDisk::inside(data.path()).put(&format!("cluster-{cluster}"), &[]).unwrap();
+    let own = Home::open(frail(data.path(), false, usize::MAX), line(HERE.0, Some(cluster))).unwrap();
+    let vouches = |names| own.is_original || own.had_hosts_among(&machines(names), None);
+    assert_eq!(["abc", "ecdba", "ade", "ab"].map(vouches), [true, true, false, false]);
+}

@@ -335,3 +335,21 @@ fn remember(folder: &Path, hosts: &[Host], voter_set: &VoterSet) -> io::Result<(
     fs::rename(draft, folder.join(VOTER_SET_FILE))?;
     File::open(folder)?.sync_all()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_positions_is_converted_and_then_outlasts_an_edit_of_the_list() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut hosts = Vec::from_iter((0..8).map(|port| Host { name: "h".into(), port }));
+        let (serial, voters, awaited) = (1u64, [6usize].to_vec(), Vec::<usize>::new());
+        let old = VOTERS.only(1).pack(&(fingerprint(&hosts), serial, voters, awaited));
+        fs::write(folder.path().join(VOTER_SET_FILE), old).unwrap();
+        let voters = |hosts: &[Host]| recall(folder.path(), hosts).unwrap().unwrap().voters().clone();
+        assert_eq!(voters(&hosts), [6].into());
+        hosts.remove(5);
+        assert_eq!(voters(&hosts), [5].into());
+    }
+}
