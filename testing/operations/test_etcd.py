@@ -53,10 +53,10 @@ def test_a_voter_is_the_same_host_after_an_edit_of_the_list(site):
 
 def test_a_cluster_moves_to_another_etcd_only_by_adoption_or_once_its_marks_are_removed(site):
     old, new = site.etcd(), site.etcd(201, "--data-dir=second.etcd")
-    cluster = site.cluster([0], *old).start()
-    run = cluster.finished(1, end=SHORT, copies=1)
+    cluster = site.cluster([0, 1], *old).start()
+    run = cluster.finished(1, end=SHORT)
     cluster.kill()
-    moved = site.cluster([0], *new)
+    moved = site.cluster([0, 1], *new)
     moved.boot(0)
     assert moved.agents[0].wait(60) == 2
     assert "`saved/etcd-*`" in (site.folder / "agent0.log").read_text()
@@ -65,7 +65,7 @@ def test_a_cluster_moves_to_another_etcd_only_by_adoption_or_once_its_marks_are_
     cluster.options = ["--etcd", f"{old[1]},http://{site.network}.202:2379"]
     assert list(cluster.start().states()) == [run]
     cluster.kill()
-    for mark in site.folder.glob("d0/saved/etcd-*"):
+    for mark in site.folder.glob("d?/saved/etcd-*"):
         mark.unlink()
     assert list(moved.start().states()) == [run]
 
