@@ -67,6 +67,11 @@ pub trait Script {
         Duration::ZERO
     }
 
+    /// What each call into the model adds to its worker's clock.
+    fn time_for_a_call(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Every agent's own `--memory`.
     fn agent_budget(&self) -> u64 {
         512 << 20

@@ -101,6 +101,27 @@ pub fn set_least_retransmission_time(socket: BorrowedFd, time: Duration) {
     }
 }
 
+/// For how long a TCP connection's peer has been silent, if it owes an answer. One that merely reads nothing owes none, since its
+/// system answers every probe of its full window.
+#[expect(
+    unsafe_code,
+    reason = "there is no safe binding, and TCP's own timeout takes a full window for a dead peer"
+)]
+pub fn silence_of_peer(socket: BorrowedFd) -> Option<Duration> {
+    /// Probes come ever further apart, so the loss of one or two must not count.
+    const UNANSWERED_TRIES: u8 = 3;
+    // SAFETY: any bits are a valid `tcp_info`. The descriptor is open, and the call writes no more than `size` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (pointer, mut size) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut size);
+        info
+    };
+    let has_sent_since = info.tcpi_unacked > 0 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv;
+    (has_sent_since || info.tcpi_probes.max(info.tcpi_retransmits) >= UNANSWERED_TRIES)
+        .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))
+}
+
 /// Makes the peak that [`resident_bytes`] gives count from now.
 pub fn forget_peak_bytes() {
     // Where this is not allowed, the peak is only overstated.

@@ -9,7 +9,7 @@ use tidewarp_coordinator::{Attempt, Census, Record};
 use tidewarp_fixtures::{FINAL, Files, HISTORY, config, entry, epoch, manifest};
 use tidewarp_messages::timing::TICK;
 use tidewarp_messages::{Broadcast, Message, Pace, Poll, ToAgent, Tree, Work};
-use tidewarp_model::LpId;
+use tidewarp_model::{Call, LpId};
 
 use super::local_workers::LocalWorkers;
 use super::vigil::Finding;
@@ -23,7 +23,8 @@ fn complaint(
     is_asleep: bool,
     lp: impl Fn(Duration) -> Option<LpId>,
 ) -> (String, Duration) {
-    complaint_of(worker_timeout, |now| Usage { is_asleep, lp: lp(now), ..Usage::default() })
+    let call = |lp: Option<LpId>| Call { number: lp.unwrap_or(0), lp, is_long: false };
+    complaint_of(worker_timeout, |now| Usage { is_asleep, call: call(lp(now)), ..Usage::default() })
 }
 
 fn complaint_of(worker_timeout: Duration, usage: impl Fn(Duration) -> Usage) -> (String, Duration) {
@@ -121,7 +122,7 @@ fn a_worker_in_long_work_is_waited_for_while_it_computes_however_little_of_a_cor
     let (timeout, work) = (Duration::from_secs(2), Duration::from_secs(100));
     for slowness in [1, 100] {
         let usage = |now: Duration| Usage {
-            is_in_long_work: true,
+            call: Call { is_long: true, ..Call::default() },
             is_asleep: now > work,
             ..in_line(now.min(work) / slowness)
         };
@@ -148,6 +149,16 @@ fn a_handler_that_never_returns_is_named_by_its_lp() {
 fn a_worker_is_waited_for_while_it_goes_on_from_one_lp_to_another() {
     let (reason, time) = complaint(Duration::from_secs(2), true, |now| Some(now.as_secs().min(100) as LpId));
     assert_eq!((&reason[..], time.as_secs()), ("worker 0 does not answer from the handler of LP 100", 102));
+}
+
+#[test]
+fn so_it_is_while_it_goes_on_from_one_event_to_another_of_the_same_lp() {
+    let usage = |now: Duration| Usage {
+        call: Call { number: now.as_secs().min(100) as u32, lp: Some(7), is_long: false },
+        ..in_line(now)
+    };
+    let (reason, time) = complaint_of(Duration::from_secs(2), usage);
+    assert_eq!((&reason[..], time.as_secs()), ("worker 0 does not answer from the handler of LP 7", 102));
 }
 
 #[test]

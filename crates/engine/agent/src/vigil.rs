@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewarp_messages::timing::VIGIL;
-use tidewarp_model::{LpId, WorkerId};
+use tidewarp_model::{Call, WorkerId};
 
 use crate::comparison::{ADVANTAGE, LEAST_SHARE};
 
@@ -21,12 +21,10 @@ pub struct Usage {
     pub is_asleep: bool,
     /// Whether it has a core, or is in line for one.
     pub is_runnable: bool,
-    /// Whose handler it is in, if it is starting or closing LPs, or is wary enough to say.
-    pub lp: Option<LpId>,
+    /// Its latest call into the model. If that has been declared long, any processor time counts as headway.
+    pub call: Call,
     /// Whether its input is being fetched, it is making something that the machine's workers share, or its model notes headway.
     pub is_preparing: bool,
-    /// Whether its model has declared the call that it is in to be long. Any processor time then counts as headway.
-    pub is_in_long_work: bool,
     /// The core that it was last on, and for how long the machine has had that core. A virtual machine's host can withhold one.
     pub core: Option<(u32, Duration)>,
 }
@@ -106,7 +104,7 @@ impl Vigil {
         // A new worker would have to begin that work again. If the machine is starved, its trials will show that.
         let is_getting_on = |worker: &WorkerId| {
             let now = &usages[worker];
-            (now.is_preparing || now.is_in_long_work) && now.cpu > before[worker].cpu
+            (now.is_preparing || now.call.is_long) && now.cpu > before[worker].cpu
         };
         Some(match idle.min_by_key(|it| (is_getting_on(it), is_in_line(it))) {
             None => Finding::Nothing,

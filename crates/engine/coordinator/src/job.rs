@@ -346,14 +346,14 @@ impl Job {
         }
     }
 
-    /// Whether it can now leave its machines to a run of a higher priority, with no committed work lost and no command left unanswered.
+    /// Whether it can now leave its machines to a run of a higher priority, with no command left unanswered.
     fn gives_way(&mut self, context: &mut JobContext) -> bool {
         let Some(why) = context.queue.must_give_way(self.run()).filter(|_| self.intent == Intent::Continue)
         else {
             return false;
         };
         if let Stage::Active(epoch) = &mut self.stage {
-            return epoch.give_way(why);
+            return epoch.give_way(context.now, why);
         }
         // A paused worker outlasts its epoch, and the next takes it over.
         let (run, roster) = (self.run(), context.roster);

@@ -397,8 +397,10 @@ impl Coordinator {
         drain: Option<DrainVerdict>,
         outbox: &mut Outbox,
     ) {
-        let has_moved = |run: &RunId| {
-            self.jobs.get(run).and_then(|it| it.stage.members()).is_some_and(|it| !it.is_working(to))
+        let has_moved = |run: &RunId| match self.jobs.get(run) {
+            Some(job) => job.stage.members().is_some_and(|it| !it.is_working(to)),
+            // The queue has no memory reserved for it.
+            None => self.record.entry(*run).is_some_and(Entry::is_queued),
         };
         let loading = self.roster.heartbeat(to).into_iter().flat_map(|it| &it.loading);
         let heartbeat = LeaderHeartbeat {

@@ -145,7 +145,7 @@ fn moves_go_in_waves_and_hold_nobody() {
 fn an_epoch_winds_down_though_a_worker_has_run_to_the_end() {
     assert!(Rig::new().soon(|rig| {
         rig.round();
-        rig.rounds.wind_down(rig.now);
+        rig.rounds.wind_down(rig.now, false);
         rig.rounds.ends_at(rig.rounds.gvt())
     }));
 }

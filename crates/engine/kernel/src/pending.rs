@@ -91,10 +91,11 @@ impl<E: Pod + Ord> Pending<E> {
     }
 
     /// Moves all the events before a horizon, and perhaps some later ones, to an empty list. Gives the horizon, which is
-    /// nearer if there is a flood. `stride` is how far the next one is likely to lie past it.
-    pub fn take_due(&mut self, mut horizon: Time, stride: Time, due: &mut Vec<Envelope<E>>) -> Time {
+    /// nearer if there is a flood, and the number of events that it had to file afresh. `stride` is how far the next horizon is
+    /// likely to lie past this one.
+    pub fn take_due(&mut self, mut horizon: Time, stride: Time, due: &mut Vec<Envelope<E>>) -> (Time, usize) {
         self.aim(horizon, stride);
-        self.spread_due(FAR, horizon, due);
+        let mut spread = self.spread_due(FAR, horizon, due);
         let near =
             || self.rungs[..FAR].iter().filter(|rung| rung.earliest < horizon).map(|rung| &rung.events);
         let count: usize = near().map(Vec::len).sum();
@@ -104,7 +105,7 @@ impl<E: Pod + Ord> Pending<E> {
             let place = times.len() * Self::MOST_DUE / 2 / count;
             horizon = (*times.select_nth_unstable(place).1).clamp(earliest + 1, horizon);
             self.aim(horizon, stride.min(horizon - earliest));
-            self.spread_due(0, horizon, due);
+            spread += self.spread_due(0, horizon, due);
         }
         for rung in self.rungs[..FAR].iter_mut().filter(|rung| rung.earliest < horizon) {
             if rung.events.len() > Self::MOST_DUE && due.is_empty() {
@@ -112,7 +113,7 @@ impl<E: Pod + Ord> Pending<E> {
             }
             rung.move_to(due);
         }
-        horizon
+        (horizon, spread)
     }
 
     /// A limit moves on only when the rung above it is spread, or that would have something due every time.
@@ -127,10 +128,12 @@ impl<E: Pod + Ord> Pending<E> {
     }
 
     /// Files afresh the events of each rung that has something due, from one up. `spare` is empty, and is left so.
-    fn spread_due(&mut self, lowest: usize, horizon: Time, spare: &mut Vec<Envelope<E>>) {
-        let mut due = [false; RUNGS];
+    /// Gives their number.
+    fn spread_due(&mut self, lowest: usize, horizon: Time, spare: &mut Vec<Envelope<E>>) -> usize {
+        let (mut due, mut spread) = ([false; RUNGS], 0);
         due.iter_mut().zip(&self.rungs).skip(lowest).for_each(|(due, rung)| *due = rung.earliest < horizon);
         for rung in (0..RUNGS).filter(|&rung| due[rung]) {
+            spread += self.rungs[rung].events.len();
             if self.rungs[rung].events.len() <= Self::MOST_DUE {
                 self.rungs[rung].move_to(spare);
                 spare.iter().for_each(|event| _ = self.push(event));
@@ -147,6 +150,7 @@ impl<E: Pod + Ord> Pending<E> {
                 events.shrink_to_fit();
             }
         }
+        spread
     }
 
     pub fn lists(&self) -> impl Iterator<Item = &[Envelope<E>]> {

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use tidewarp_model::LpId;
-
 /// A clock costs about as much to read as a light event does to run.
 const EVENTS_BETWEEN_GLANCES: usize = 64;
 
@@ -19,10 +17,6 @@ pub trait Clock {
     fn time_off(&mut self) -> Duration {
         Duration::ZERO
     }
-
-    /// This LP is about to be started, closed or run for good, or, in a wary stint, to handle an event. Or it is the first of a
-    /// tile whose constants are about to be built.
-    fn note_lp(&mut self, _: LpId) {}
 
     /// It may take away each table's rows, which then belong to the next cut. If an LP has more for the same time, they
     /// come first in the table's next portion, and last in this one.
@@ -115,13 +109,6 @@ impl<'a> Stint<'a> {
     pub fn take_time_off(&mut self) -> Duration {
         let before = std::mem::replace(&mut self.time_off, self.clock.time_off());
         self.time_off.saturating_sub(before)
-    }
-
-    #[inline(always)]
-    pub fn begin_event(&mut self, lp: LpId) {
-        if self.is_wary {
-            self.clock.note_lp(lp);
-        }
     }
 
     /// How many events may be run before it is time to ask [`Stint::is_over`], if each takes up to so many bytes.

@@ -8,7 +8,7 @@ use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Address, EpochId, Parcel, Settings};
 use tidewarp_kernel::{Clock, CutSums, Stowed};
 use tidewarp_messages::{Blocks, Cargo, Report};
-use tidewarp_model::{LpId, Scenario, Table, TileId, Time, WorkerId};
+use tidewarp_model::{Pulse, Scenario, Table, TileId, Time, WorkerId};
 
 /// All that a fresh worker needs to begin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,8 +115,10 @@ pub trait Host {
     fn glance(&mut self) -> Duration {
         self.now()
     }
-    /// Lets the agent see whose handler is running, in case it never returns.
-    fn note_lp(&mut self, _: Option<LpId>) {}
+    /// Where the agent sees which call into the model is running, in case it never returns.
+    fn pulse(&self) -> Option<&Pulse> {
+        None
+    }
     /// Sends a notice to the agent now, and returns when it no longer takes any of the worker's memory.
     fn send_now(&mut self, notice: Notice);
     /// Puts bytes on the machine's disk, if that takes them.
@@ -146,7 +148,7 @@ pub(super) struct HostClock<'a, H: Host>(pub &'a mut H);
 
 impl<H: Host> Drop for HostClock<'_, H> {
     fn drop(&mut self) {
-        self.0.note_lp(None);
+        self.0.pulse().inspect(|pulse| pulse.begin_call(None));
     }
 }
 
@@ -162,10 +164,6 @@ impl<H: Host> Clock for HostClock<'_, H> {
     fn time_off(&mut self) -> Duration {
         let Stamp { wall, cpu } = self.0.stamp();
         wall.saturating_sub(cpu)
-    }
-
-    fn note_lp(&mut self, lp: LpId) {
-        self.0.note_lp(Some(lp));
     }
 }
 
@@ -195,10 +193,6 @@ impl<H: Host> Clock for RowClock<'_, H> {
 
     fn time_off(&mut self) -> Duration {
         self.host.time_off()
-    }
-
-    fn note_lp(&mut self, lp: LpId) {
-        self.host.note_lp(lp);
     }
 
     fn stow(&mut self, bytes: Vec<u8>) -> Stowed {

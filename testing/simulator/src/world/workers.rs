@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tidewarp_agent::{AgentInput, Usage};
 use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::EpochId;
 use tidewarp_messages::{Poll, encode};
-use tidewarp_model::{Time, WorkerId};
+use tidewarp_model::{Call, Pulse, Time, WorkerId};
 use tidewarp_worker::{
     Assignment, Frame, Host, Notice, Origin, Packet, Rest, Stamp, Worker, WorkerOutput, last_turn,
 };
@@ -71,6 +72,10 @@ struct Clock {
     sampled_at: Duration,
     busy: Duration,
     busy_in_all: Duration,
+    pulse: (Arc<AtomicU64>, Pulse),
+    /// The number of the last call that has been paid for, and what each takes.
+    call: u32,
+    call_time: Duration,
 }
 
 impl WorkerProcess {
@@ -109,11 +114,18 @@ impl Clock {
 impl Host for Clock {
     fn now(&mut self) -> Duration {
         self.spend(self.work_time);
-        self.now
+        self.glance()
     }
 
     fn glance(&mut self) -> Duration {
+        let call = Call::shown_by(&self.pulse.0).number;
+        let calls = call.wrapping_sub(std::mem::replace(&mut self.call, call));
+        self.spend(self.call_time * calls);
         self.now
+    }
+
+    fn pulse(&self) -> Option<&Pulse> {
+        Some(&self.pulse.1)
     }
 
     fn send_now(&mut self, notice: Notice) {
@@ -191,7 +203,11 @@ impl World<'_> {
         let (pid, machine) = (Pid(self.workers.processes.len() as u32), &mut self.machines[agent.machine]);
         let (epoch, id) = (assignment.epoch, assignment.worker);
         let (assignment, now) = (self.network.carry(assignment), self.now + self.rng.millis(1..30));
+        let word = Arc::<AtomicU64>::default();
         let mut clock = Clock {
+            pulse: (word.clone(), Pulse::within(word, |word| word)),
+            call: 0,
+            call_time: self.script.time_for_a_call(),
             sent: VecDeque::new(),
             now,
             woken_at: Stamp::default(),

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Priority, Settings};
+use tidewarp_phold::Phold;
 use tidewarp_simulator::{
-    FIRST_SEED_OF_PRIORITIES, Fault, Mark, Plan, PlannedFault, Script, Story, Unscripted, simulate,
+    FIRST_SEED_OF_PRIORITIES, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, Unscripted, simulate,
 };
 
 use crate::wire::{finish, quiet_plan};
@@ -79,4 +80,18 @@ fn drawn_plans_with_priorities_keep_every_promise() {
     let stories =
         (0..24).map(|it| simulate(Plan::draw(FIRST_SEED_OF_PRIORITIES + it), &mut Unscripted, false));
     assert!(stories.map(|it| times(&it, Mark::WentOnAfterGivingWay)).sum::<u64>() > 0);
+}
+
+/// Each tick takes far longer than the checker lets two runs overlap.
+#[test]
+fn a_run_gives_way_in_the_midst_of_a_long_tick() {
+    for seed in 0..3 {
+        let mut plan = plan(seed, Priority::Low, &[Fault::OtherRun]);
+        plan.subject = Subject::of::<Phold>(&format!(
+            "seed = {seed}\nphold = {{ lps = 600, start_events = 1, lookahead = 10, mean_delay = 10, end = 21 }}"
+        ));
+        (plan.cluster.work_time, plan.settings.step) = (Duration::from_millis(30), None);
+        let story = finish(plan, &mut Unscripted);
+        assert_eq!(times(&story, Mark::WentOnAfterGivingWay), 1, "seed {seed}");
+    }
 }

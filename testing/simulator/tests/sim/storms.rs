@@ -17,6 +17,7 @@ const RUNS: usize = 2 * MACHINES;
 struct Watcher {
     /// How long the coordinator's fault lasts.
     length: Duration,
+    spares_the_coordinator: bool,
     loading: Duration,
     workers_started: usize,
     /// Those that begin epochs: enrolments, probes and their answers.
@@ -27,7 +28,12 @@ struct Watcher {
 
 impl Script for Watcher {
     fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
-        Aim { victim: coordinator, length: self.length, ..drawn }
+        let other = || coordinator.map(|it| usize::from(it == 0));
+        Aim {
+            victim: if self.spares_the_coordinator { other() } else { coordinator },
+            length: self.length,
+            ..drawn
+        }
     }
 
     fn time_to_load(&mut self) -> Duration {
@@ -57,6 +63,15 @@ impl Script for Watcher {
 
 /// One run for each core. The first is still at work when the last has begun, and the faults strike.
 fn storm(machines: usize, faults: &[Fault], length: Duration) -> (Story, Watcher) {
+    storm_with(machines, faults, length, |_, _| {})
+}
+
+fn storm_with(
+    machines: usize,
+    faults: &[Fault],
+    length: Duration,
+    adjust: fn(&mut Plan, &mut Watcher),
+) -> (Story, Watcher) {
     let subject = Subject::of::<Phold>(
         "seed = 1\noutput.tables = ['events']\nphold = { lps = 2, start_events = 1, remote_ppm = 0, \
          lookahead = 1000, mean_delay = 1000, end = 10_000 }",
@@ -82,6 +97,7 @@ fn storm(machines: usize, faults: &[Fault], length: Duration) -> (Story, Watcher
     (plan.settings.runs_at_once, plan.settings.step) = (Some(2 * machines as u32), None);
     plan.settings.checkpoint_interval = Some(Duration::from_secs(5));
     let mut watcher = Watcher { length, loading: Duration::from_secs(30), ..Watcher::default() };
+    adjust(&mut plan, &mut watcher);
     (finish(plan, &mut watcher), watcher)
 }
 
@@ -127,4 +143,15 @@ fn a_drain_does_not_wait_for_runs_that_take_long_to_load() {
     let (_, Watcher { members, workers_started, .. }) = storm(8, &[Fault::Drain], Duration::from_secs(600));
     // The coordinator is drained, so every run has a second epoch, and only its own two workers begin again.
     assert_eq!((members.len(), workers_started), (2 * 16, 16 + 2));
+}
+
+#[test]
+fn a_worker_that_has_been_loading_for_longer_than_its_timeout_outlives_the_loss_of_another_machine() {
+    let (_, Watcher { members, workers_started, .. }) =
+        storm_with(4, &[Fault::PowerCut], Duration::from_secs(600), |plan, watcher| {
+            plan.settings.worker_timeout = Duration::from_secs(12);
+            (plan.faults[0].delay, watcher.spares_the_coordinator) = (Duration::from_secs(15), true);
+        });
+    assert!(members.len() > 8 + 2, "no other run had a copy on the lost machine");
+    assert_eq!(workers_started, 8 + 2, "only the lost machine's two begin again");
 }

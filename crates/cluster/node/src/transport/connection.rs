@@ -2,7 +2,8 @@
 
 use std::io::{self, BufRead, IoSlice, Write};
 use std::net::Shutdown;
-use std::time::Duration;
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -25,6 +26,15 @@ pub(super) struct Connection {
     greeted: bool,
     handshake_bytes: usize,
     unsent_bytes: usize,
+    /// When its peer was first seen to owe the answer that it still does.
+    unanswered_since: Option<Instant>,
+}
+
+/// What has not been sent by then is of no use to anyone.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        net::tune(&self.socket, PATIENCE).ok();
+    }
 }
 
 impl Connection {
@@ -34,7 +44,7 @@ impl Connection {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
-        net::tune(&socket, PATIENCE)?;
+        net::tune_without_timeout(&socket)?;
         // TCP says that it is writable only after a write was refused, so always asking costs no wake-ups.
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         // The relay limits what waits here.
@@ -47,6 +57,7 @@ impl Connection {
             greeted: false,
             handshake_bytes: 0,
             unsent_bytes: 0,
+            unanswered_since: None,
         })
     }
 
@@ -57,6 +68,24 @@ impl Connection {
     /// Says whether it did. The next read then fails.
     pub(super) fn abort_unless_connected(&self) -> bool {
         self.socket.peer_addr().is_err() && self.socket.shutdown(Shutdown::Both).is_ok()
+    }
+
+    /// Says whether it did. The next read then fails. A relay stops reading while one of its workers is in a long call, so only
+    /// the silence of the peer's system counts.
+    pub(super) fn abort_if_unanswered(&mut self, now: Instant) -> bool {
+        let silence = tidewarp_process::silence_of_peer(self.socket.as_fd());
+        let is_the_same = |since: &Instant| silence >= Some(now - *since);
+        self.unanswered_since = self.unanswered_since.filter(is_the_same).or(silence.map(|_| now));
+        self.unanswered_since.is_some_and(|since| now >= since + PATIENCE)
+            && self.socket.shutdown(Shutdown::Both).is_ok()
+    }
+
+    #[cfg(test)]
+    pub(super) fn drop_all_packets(&self) {
+        const RETURN: u16 = 6;
+        socket2::SockRef::from(&self.socket)
+            .attach_filter(&[socket2::SockFilter::new(RETURN, 0, 0, 0)])
+            .unwrap();
     }
 
     pub(super) fn discard(self) {

@@ -40,6 +40,12 @@ pub(crate) fn tune(socket: &impl AsFd, patience: Duration) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(patience))
 }
 
+/// The same for a connection whose peer may rightly read nothing for any time, which the system would take for its death. The
+/// caller must look out for [`tidewarp_process::silence_of_peer`].
+pub(crate) fn tune_without_timeout(socket: &impl AsFd) -> io::Result<()> {
+    tune(socket, Duration::ZERO)
+}
+
 /// The system would otherwise keep what a peer has not taken for minutes after the socket is closed, with no limit of ours on it.
 pub(crate) fn discard_on_close(socket: &impl AsFd) {
     SockRef::from(socket).set_linger(Some(Duration::ZERO)).ok();

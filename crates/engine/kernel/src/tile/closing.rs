@@ -58,7 +58,6 @@ impl<M: Model> Tile<M> {
         clock: &mut dyn Clock,
     ) -> Option<Fault> {
         let Scratch { model, spec, final_effects: effects, spare_journal, .. } = scratch;
-        clock.note_lp(lp);
         let own = std::iter::from_fn(|| events.pop_if(|event| { event.lp } == lp));
         let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();
         let (memory, take_rows) = (self.lps.memory(lp, &self.constants), |effects: &mut Effects<M>| {

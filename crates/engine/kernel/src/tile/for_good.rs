@@ -130,7 +130,6 @@ impl<M: Model> Tile<M> {
         stint: &mut Stint,
     ) -> bool {
         let (Envelope { time, lp, .. }, queue_bytes) = (event, self.lps.queue_sums.bytes);
-        stint.clock.note_lp(lp);
         if !self.run_if_small(event, scratch) {
             let rows = &mut scratch.final_effects.rows;
             if scratch.turns.give_way(self.id, lp, rows, &scratch.spec.tables) {

@@ -35,8 +35,10 @@ pub struct Rehearsal<'a, M: Model> {
 }
 
 impl<'a, M: Model> Rehearsal<'a, M> {
-    pub fn new(model: &'a M, spec: &ModelSpec) -> Self {
-        Self { model, effects: Effects::new(spec), journal: Journal::default() }
+    pub fn new(model: &'a M, spec: &ModelSpec, pulse: tidewarp_model::Pulse) -> Self {
+        let mut effects = Effects::new(spec);
+        effects.pulse = pulse;
+        Self { model, effects, journal: Journal::default() }
     }
 
     /// The event's LP must be as it was before the event, and is left so.

@@ -157,11 +157,11 @@ impl<M: Model> Tile<M> {
     }
 
     /// Reads a tile that was saved at a cut, or encoded whole.
-    pub fn decode(bytes: &[u8], scratch: &mut Scratch<M>, clock: &mut dyn Clock) -> Result<Self, Garbled> {
+    pub fn decode(bytes: &[u8], scratch: &mut Scratch<M>) -> Result<Self, Garbled> {
         let mut buffer = Vec::new();
         let reader = &mut Reader::open(bytes, &mut buffer)?;
         let id = reader.value().ok().filter(|&id| id < scratch.spec.tiles()).ok_or(Garbled)?;
-        let mut tile = Self::blank(id, scratch, clock);
+        let mut tile = Self::blank(id, scratch);
         let sums: Sums = reader.value()?;
         tile.lps.decode(reader)?;
         let events = reader.events()?;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -30,6 +30,8 @@ use crate::transport::unauthenticated::{TIME_TO_AUTHENTICATE, most_strangers};
 const MOST_STRANGERS: usize = 512;
 /// A relay whose connection is closed by a flood of strangers dials again.
 const MOST_DIALS: u32 = 8;
+/// How often it looks whether its peers still answer.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) enum Arrival<'a> {
     Batch {
@@ -76,6 +78,7 @@ pub(crate) struct PeerSockets {
     strangers: VecDeque<(usize, Instant)>,
     /// The connections that may have something to read, and whether the peer has closed them.
     unread: BTreeMap<usize, bool>,
+    next_review: Instant,
 }
 
 impl PeerSockets {
@@ -95,6 +98,7 @@ impl PeerSockets {
             channels: HashMap::new(),
             strangers: VecDeque::new(),
             unread: BTreeMap::new(),
+            next_review: Instant::now(),
         })
     }
 
@@ -163,6 +167,15 @@ impl PeerSockets {
                 && self.connections[slot].1.abort_unless_connected()
             {
                 self.unread.insert(slot, true);
+            }
+        }
+    }
+
+    pub(crate) fn break_off_the_silent(&mut self, now: Instant) {
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_INTERVAL;
+            for (slot, (_, connection)) in &mut self.connections {
+                self.unread.extend(connection.abort_if_unanswered(now).then_some((slot, true)));
             }
         }
     }

@@ -56,6 +56,7 @@ impl End {
         let mut events = Events::with_capacity(64);
         self.poll.poll(&mut events, Some(Duration::from_micros(1))).unwrap();
         events.iter().for_each(|event| self.channels.note(event));
+        self.channels.break_off_the_silent(Instant::now());
         let chosen = self.channels.choose_readable(|_| self.is_reading);
         self.channels.serve(chosen, &mut [0; 50_000], |arrival| match arrival {
             Arrival::Batch { from, bytes } => self.frames.push((from, bytes.to_vec())),
@@ -139,6 +140,35 @@ fn a_channel_that_is_not_read_holds_its_sender_back_and_loses_nothing() {
     assert!(ends[1].frames.is_empty() && ends[0].unsent_bytes() > 0);
     ends[1].is_reading = true;
     run_until(&mut ends, |ends| ends[1].frames.len() == 64);
+}
+
+#[test]
+fn it_may_go_unread_for_longer_than_a_silent_peer_is_borne() {
+    let credentials = credentials();
+    let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
+    let port = ends[1].port;
+    ends[1].is_reading = false;
+    (0..64).for_each(|_| ends[0].send(1, port, &[7; 1 << 20]));
+    run_until(&mut ends, |ends| ends[1].channels.has_unread() && ends[1].channels.channels.contains_key(&0));
+    for _ in 0..80 {
+        std::thread::sleep(Duration::from_millis(100));
+        ends.iter_mut().for_each(End::turn);
+    }
+    ends[1].is_reading = true;
+    run_until(&mut ends, |ends| ends[1].frames.len() == 64 || !ends[0].broken.is_empty());
+    assert!(ends.iter().all(|end| end.broken.is_empty()));
+}
+
+#[test]
+fn a_peer_whose_system_answers_nothing_is_reported() {
+    let credentials = credentials();
+    let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
+    let port = ends[1].port;
+    ends[0].send(1, port, b"first");
+    run_until(&mut ends, |ends| ends[1].frames.len() == 1);
+    ends[1].channels.connections.iter().for_each(|(_, (_, connection))| connection.drop_all_packets());
+    ends[0].send(1, port, b"lost");
+    run_until(&mut ends, |ends| ends[0].broken == [1]);
 }
 
 #[test]

@@ -99,7 +99,9 @@ impl RelayThread {
                 self.take_batch()?;
             }
             self.sockets.dial_again_if_unanswered();
-            self.sockets.close_overdue_strangers(Instant::now());
+            let now = Instant::now();
+            self.sockets.close_overdue_strangers(now);
+            self.sockets.break_off_the_silent(now);
             let may_read_on = self.read_links(&mut buffer)?;
             self.endpoint.flush();
             self.send()?;
