@@ -67,7 +67,7 @@ pub trait Script {
         Duration::ZERO
     }
 
-    /// What each call into the model adds to its worker's clock.
+    /// What each call into the model adds to its worker's clock, once that has loaded its tiles.
     fn time_for_a_call(&self) -> Duration {
         Duration::ZERO
     }

@@ -207,7 +207,7 @@ impl World<'_> {
         let mut clock = Clock {
             pulse: (word.clone(), Pulse::within(word, |word| word)),
             call: 0,
-            call_time: self.script.time_for_a_call(),
+            call_time: Duration::ZERO,
             sent: VecDeque::new(),
             now,
             woken_at: Stamp::default(),
@@ -224,6 +224,8 @@ impl World<'_> {
             self.script.time_to_load() + if slowly { self.rng.millis(0..8000) } else { Duration::ZERO };
         clock.spend(loading);
         let worker = Worker::new(assignment, &self.catalog, &mut clock).expect("a worker loads");
+        clock.glance();
+        clock.call_time = self.script.time_for_a_call();
         machine.workers.insert((epoch, id), pid);
         self.workers.processes.push(WorkerProcess {
             state: Some(Box::new(worker)),

@@ -82,7 +82,19 @@ fn drawn_plans_with_priorities_keep_every_promise() {
     assert!(stories.map(|it| times(&it, Mark::WentOnAfterGivingWay)).sum::<u64>() > 0);
 }
 
-/// Each tick takes far longer than the checker lets two runs overlap.
+struct SlowCalls(Duration);
+
+impl Script for SlowCalls {
+    fn time_for_a_call(&self) -> Duration {
+        self.0
+    }
+
+    fn slowness(&self, _drawn: u32) -> u32 {
+        1
+    }
+}
+
+/// Each tick takes 15 s, which is three times as long as the checker lets two runs overlap.
 #[test]
 fn a_run_gives_way_in_the_midst_of_a_long_tick() {
     for seed in 0..3 {
@@ -90,8 +102,9 @@ fn a_run_gives_way_in_the_midst_of_a_long_tick() {
         plan.subject = Subject::of::<Phold>(&format!(
             "seed = {seed}\nphold = {{ lps = 600, start_events = 1, lookahead = 10, mean_delay = 10, end = 21 }}"
         ));
-        (plan.cluster.work_time, plan.settings.step) = (Duration::from_millis(30), None);
-        let story = finish(plan, &mut Unscripted);
+        (plan.cluster.work_time, plan.settings.step) = (Duration::from_micros(100), None);
+        plan.settings.checkpoint_interval = Some(Duration::from_secs(1));
+        let story = finish(plan, &mut SlowCalls(Duration::from_millis(75)));
         assert_eq!(times(&story, Mark::WentOnAfterGivingWay), 1, "seed {seed}");
     }
 }
