@@ -94,7 +94,7 @@ impl Script for SlowCalls {
     }
 }
 
-/// Each tick takes 15 s, which is three times as long as the checker lets two runs overlap.
+/// Each tick takes 10 s, which is twice as long as the checker lets two runs overlap.
 #[test]
 fn a_run_gives_way_in_the_midst_of_a_long_tick() {
     for seed in 0..3 {
@@ -104,7 +104,7 @@ fn a_run_gives_way_in_the_midst_of_a_long_tick() {
         ));
         (plan.cluster.work_time, plan.settings.step) = (Duration::from_micros(100), None);
         plan.settings.checkpoint_interval = Some(Duration::from_secs(1));
-        let story = finish(plan, &mut SlowCalls(Duration::from_millis(75)));
+        let story = finish(plan, &mut SlowCalls(Duration::from_millis(25)));
         assert_eq!(times(&story, Mark::WentOnAfterGivingWay), 1, "seed {seed}");
     }
 }
