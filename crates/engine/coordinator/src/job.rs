@@ -346,14 +346,14 @@ impl Job {
         }
     }
 
-    /// Whether it can now leave its machines to a run of a higher priority, with no committed work lost and no command left unanswered.
+    /// Whether it can now leave its machines to a run of a higher priority, with no command left unanswered.
     fn gives_way(&mut self, context: &mut JobContext) -> bool {
         let Some(why) = context.queue.must_give_way(self.run()).filter(|_| self.intent == Intent::Continue)
         else {
             return false;
         };
         if let Stage::Active(epoch) = &mut self.stage {
-            return epoch.give_way(why);
+            return epoch.give_way(context.now, why);
         }
         // A paused worker outlasts its epoch, and the next takes it over.
         let (run, roster) = (self.run(), context.roster);
@@ -651,6 +651,14 @@ impl Job {
                 context.events.extend(lacks_room.then_some(JobEvent::LacksRoomSince(Some((since, too_few)))));
                 let may_wait = self.stage.bears_shortage(since + patience, context);
                 if now >= since + timing::STANDING_ASIDE && self.is_in_the_way(&reason, context) {
+                    // A run does not lose its turn for what only its command lacks.
+                    if context
+                        .record
+                        .entry(self.run())
+                        .is_some_and(|it| self.fails_only_its_command(&reason, it))
+                    {
+                        return Err(reason);
+                    }
                     context.events.push(JobEvent::StandAside);
                 }
                 may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
