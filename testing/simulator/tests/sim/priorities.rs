@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Priority, Settings};
+use tidewarp_phold::Phold;
 use tidewarp_simulator::{
-    FIRST_SEED_OF_PRIORITIES, Fault, Mark, Plan, PlannedFault, Script, Story, Unscripted, simulate,
+    FIRST_SEED_OF_PRIORITIES, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, Unscripted, simulate,
 };
 
 use crate::wire::{finish, quiet_plan};
@@ -79,4 +80,31 @@ fn drawn_plans_with_priorities_keep_every_promise() {
     let stories =
         (0..24).map(|it| simulate(Plan::draw(FIRST_SEED_OF_PRIORITIES + it), &mut Unscripted, false));
     assert!(stories.map(|it| times(&it, Mark::WentOnAfterGivingWay)).sum::<u64>() > 0);
+}
+
+struct SlowCalls(Duration);
+
+impl Script for SlowCalls {
+    fn time_for_a_call(&self) -> Duration {
+        self.0
+    }
+
+    fn slowness(&self, _drawn: u32) -> u32 {
+        1
+    }
+}
+
+/// Each tick takes 10 s, which is twice as long as the checker lets two runs overlap.
+#[test]
+fn a_run_gives_way_in_the_midst_of_a_long_tick() {
+    for seed in 0..3 {
+        let mut plan = plan(seed, Priority::Low, &[Fault::OtherRun]);
+        plan.subject = Subject::of::<Phold>(&format!(
+            "seed = {seed}\nphold = {{ lps = 600, start_events = 1, lookahead = 10, mean_delay = 10, end = 21 }}"
+        ));
+        (plan.cluster.work_time, plan.settings.step) = (Duration::from_micros(100), None);
+        plan.settings.checkpoint_interval = Some(Duration::from_secs(1));
+        let story = finish(plan, &mut SlowCalls(Duration::from_millis(25)));
+        assert_eq!(times(&story, Mark::WentOnAfterGivingWay), 1, "seed {seed}");
+    }
 }

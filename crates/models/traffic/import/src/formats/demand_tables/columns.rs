@@ -12,7 +12,7 @@ use crate::notes::{Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::{Located, Result};
-use crate::reading::{Reading, Role, names};
+use crate::reading::{Reading, Role, lists, names};
 
 /// In bytes, as it is shown.
 const LONGEST_TITLE: usize = 120;
@@ -43,6 +43,12 @@ pub struct Says {
     pub modes: Vec<String>,
     /// Those of `--occupancies` that were used.
     pub occupied: Vec<String>,
+    /// Those of ActivitySim's modes; and as `--occupancies` would state them, those that nothing stated.
+    pub occupancies: Vec<(String, f64)>,
+    pub usual_occupancies: Vec<String>,
+    pub has_micro_zones: bool,
+    /// Whether a vehicle may join other places than the `origin` and `destination` of its row.
+    pub moves_trips: bool,
     /// See [`Survey::multipliers`].
     pub multipliers: Option<[bool; 2]>,
     pub repeated_pairs: Option<usize>,
@@ -60,6 +66,7 @@ pub fn read(
     if file.path.is_file() && !table.headings().any(|it| names("destination").contains(&it)) {
         refuse_other_formats(file)?;
     }
+    table.join_upper_headings();
     check_title(&table, file, options, notes)?;
     let reading = Reading::of_columns(&mut table, &file.statement, &KEYS, "")?;
     let has_a_volume = table.headings().any(|it| it != "total" && names("volume").contains(&it));
@@ -72,8 +79,9 @@ pub fn read(
         return square::read(table, trips).map(|()| Says::default());
     }
     let mut survey = Survey::new(&mut table, reading, file, options, notes)?;
-    let mut others = OtherColumns::of(&table);
+    let mut others = OtherColumns::of(&table, survey.lists_trips);
     survey.gather(&mut table, &mut others, trips, notes)?;
+    refuse_a_multiple_in_title(&table, file, options)?;
     let mut says = survey.settle_labels(&table)?;
     let is_a_list = survey.has_a_row_for_each_trip();
     let twins = if is_a_list { Vec::new() } else { survey.figures.some_twins() };
@@ -81,9 +89,12 @@ pub fn read(
     let guesses = survey.check_sums(&mut says)?;
     let mut reading = survey.reading();
     if survey.lists_trips && survey.has_single_trips() {
-        others.doubt_weights(&mut reading, &table);
+        others.doubt_weights(&mut reading, &table, true);
         survey.doubt_counts(&mut reading, &mut table, &others);
+    } else if !survey.is_weighted() && file.column.is_none() {
+        others.doubt_weights(&mut reading, &table, false);
     }
+    doubt_persons_in_title(&mut reading, &table, &says, file);
     survey.refuse_repeated_ids(&table)?;
     doubt_car_units(&mut reading, &table, file, &says, notes);
     others.doubt_parties(&mut reading, &table);
@@ -108,23 +119,52 @@ pub fn read(
              (state their roles in demand.toml)"
         ));
     }
+    if !says.usual_occupancies.is_empty() {
+        says.usual_occupancies.sort();
+        notes.guess(format!(
+            "the vehicles of {name} hold as many persons as in ActivitySim's own examples (--occupancies {})",
+            says.usual_occupancies.join(",")
+        ));
+    }
     says.multipliers = survey.multipliers();
+    (says.has_micro_zones, says.moves_trips) = (survey.has_micro_zones(), survey.moves_trips());
     survey.load(&table, has_twins, &mut says, trips, notes)?;
     Ok(Says { reading: Some(reading), ..says })
 }
 
+fn refuse_a_multiple_in_title(table: &Table, file: &DemandFile, options: &Options) -> Result<()> {
+    let fix = "give what a 1 stands for as the table's `scale` in demand.toml, or as --demand-scale";
+    if file.scale.or(options.demand_scale).is_some() { Ok(()) } else { table.refuse_a_multiple_in_title(fix) }
+}
+
 /// A title is not read, so one that multiplies the figures needs a scale.
 fn check_title(table: &Table, file: &DemandFile, options: &Options, notes: &mut Notes) -> Result<()> {
-    if file.scale.or(options.demand_scale).is_none() {
-        table.refuse_a_multiple_in_title(
-            "give what a 1 stands for as the table's `scale` in demand.toml, or as --demand-scale",
-        )?;
-    }
+    refuse_a_multiple_in_title(table, file, options)?;
     if !table.title().is_empty() {
         let start = &table.title()[..table.title().floor_char_boundary(LONGEST_TITLE)];
         notes.remark(format!("the title of {} is passed over: {start}", file_name(&file.path)));
     }
     Ok(())
+}
+
+/// Where no modes say who drives, a title may be all that tells persons from vehicles.
+fn doubt_persons_in_title(reading: &mut Reading, table: &Table, says: &Says, file: &DemandFile) {
+    if !table.is_titled_in_persons() || says.class || file.scale.is_some() {
+        return;
+    }
+    for (at, entry) in
+        reading.columns.iter_mut().enumerate().filter(|(_, it)| !it.is_stated && it.doubt.is_none())
+    {
+        if let Role::Vehicles(vehicles) = &mut entry.role
+            && !lists("count of vehicles", table.heading(Some(at)))
+        {
+            vehicles.persons_per_vehicle = Some(1.0);
+            entry.doubt = Some(format!(
+                "by the title, `{}` counts persons, and nothing says how many make a vehicle",
+                entry.name
+            ));
+        }
+    }
 }
 
 /// Passenger car units are vehicles only if they are of cars.
@@ -154,7 +194,10 @@ fn doubt_car_units(reading: &mut Reading, table: &Table, file: &DemandFile, says
     let has_other_rows = of_rows.filter_map(|it| unlike_cars(it.class.as_ref()?)).next().is_some();
     for (at, entry) in reading.columns.iter_mut().enumerate() {
         let Role::Vehicles(vehicles) = &mut entry.role else { continue };
-        if entry.is_stated || !vehicles.total_of.is_empty() || !table.is_in_car_units(at) {
+        if entry.is_stated
+            || !vehicles.total_of.is_empty()
+            || !(table.is_in_car_units(at) || table.is_titled_in_car_units(at))
+        {
             continue;
         }
         let class = vehicles.class.as_ref().or(file.implied_class.as_ref()).or(file.class.as_ref());
