@@ -172,10 +172,10 @@ impl Record {
     /// The same for whoever makes figures of it, and so must refuse one that is not as it was written. No command may be changing it.
     pub fn load_intact(folder: &Folder) -> anyhow::Result<Self> {
         let record = Self::load(folder)?;
-        let Err(flaw) = folder.check_as_written(RECORD.as_ref(), &folder.read(RECORD)?.unwrap_or_default())
-        else {
-            return Ok(record);
-        };
+        match folder.check_as_written(RECORD.as_ref(), &folder.read(RECORD)?.unwrap_or_default()) {
+            Err(tidewarp_results::Error::Flawed { .. }) => {}
+            checked => return Ok(checked.map(|_| record)?),
+        }
         let cure = match record.has_intact_purpose() {
             true => format!(
                 "`tidewarp resume --recompute {}` starts again from the first run",
@@ -183,7 +183,10 @@ impl Record {
             ),
             false => "give its command again, with another --out".into(),
         };
-        Err(Exit::BadInput.because(format!("{flaw}; put back a copy, or {cure}")))
+        Err(Exit::BadInput.because(format!(
+            "in {}, {RECORD} is not as it was written; put back a copy, or {cure}",
+            folder.path().display()
+        )))
     }
 
     pub fn hash_purpose(&mut self) {

@@ -410,3 +410,15 @@ fn a_pair_keeps_its_trips_however_it_and_other_pairs_divide_the_hours() {
         assert_eq!(totals(&import.other_demand("own.csv", None).unwrap()), [0, 0], "{base} {one} {other}");
     }
 }
+
+#[test]
+fn a_zero_in_an_hour_that_is_only_a_number_ends_no_other_hours_trips() {
+    let table = |rows: &str| format!("o,d,hour,trips\n{rows}");
+    let import = star()
+        .with("demand.csv", table("1,2,7,90\n1,2,8,10\n1,2,16,30\n1,3,7,20\n"))
+        .with("late.csv", table("1,2,7,90\n1,2,8,0\n1,3,7,20\n"))
+        .with("pair.csv", table("1,2,7,90\n1,3,7,0\n"))
+        .import(&[]);
+    let found = ["late.csv", "pair.csv"].map(|name| totals(&import.other_demand(name, None).unwrap()));
+    assert_eq!(found, [[10, 0], [20, 0]]);
+}

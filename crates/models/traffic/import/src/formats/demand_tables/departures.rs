@@ -68,6 +68,8 @@ pub struct Departures<'a> {
     numbers: FxHashMap<String, u32>,
     /// Each with its number, and the first row that has it.
     times: Vec<(u32, When, Place)>,
+    /// In a project's table, the same for the rows that have any zero, by their text. They have no say in how times are read.
+    with_zeros: FxHashMap<String, (u32, When, Place)>,
     largest_volume: f64,
     /// The largest end that is a plain number, in no stated unit.
     largest_end: Cell<Option<f64>>,
@@ -119,6 +121,7 @@ impl<'a> Departures<'a> {
             numbers,
             times,
             largest_volume,
+            with_zeros: FxHashMap::default(),
             largest_end: Cell::default(),
             last_period: None,
         }
@@ -185,6 +188,15 @@ impl<'a> Departures<'a> {
         let text = row.text(self.column).unwrap_or_default();
         let both = row.text(self.end).map(|end| format!("{text}-{end}"));
         self.number(both.as_deref().unwrap_or(text), |this| Ok((this.read(row)?, row.place()))).map(Some)
+    }
+
+    /// For a row of a project's table that has a zero, and whose time is written so.
+    pub fn note_zero(&mut self, row: &Table, text: &str) {
+        if !self.with_zeros.contains_key(text)
+            && let Ok(when) = self.read(row)
+        {
+            self.with_zeros.insert(text.into(), (0, when, row.place()));
+        }
     }
 
     fn number(&mut self, text: &str, read: impl Fn(&Self) -> Result<(When, Place)>) -> Result<u32> {
@@ -303,10 +315,8 @@ impl<'a> Departures<'a> {
                 file_name(&self.file.path)
             ));
         }
-        let texts = self.numbers.iter().filter(|_| self.options.are_inherited);
-        let mut texts = FxHashMap::from_iter(texts.map(|(text, &number)| (number, text.clone())));
+        self.times.retain(|(number, ..)| used.contains(number));
         self.numbers.retain(|_, number| used.contains(number));
-        let with_zeros = Vec::from_iter(self.times.extract_if(.., |(number, ..)| !used.contains(number)));
         if let Some(largest) = self.largest_end.get() {
             let (heading, file) = (&self.heading, file_name(&self.file.path));
             if largest < 2.0 {
@@ -328,14 +338,14 @@ impl<'a> Departures<'a> {
         errors.finish()?;
         let slice = self.slice(&periods, unit, notes);
         self.check_rates(rates, &periods, slice)?;
-        if self.options.are_inherited {
-            let hours_of = |time: &(u32, When, Place)| {
-                let own = period(time).ok()?;
-                let length = if own.length == 0 { slice as u32 } else { own.length };
-                Some((texts.remove(&time.0)?, Period { length, ..own }))
-            };
-            notes.reading.zeros.hours = self.times.iter().chain(&with_zeros).filter_map(hours_of).collect();
-        }
+        let hours_of = |(text, time): (&String, _)| {
+            let own = period(time).ok()?;
+            Some((
+                text.clone(),
+                Period { length: if own.length == 0 { slice as u32 } else { own.length }, ..own },
+            ))
+        };
+        notes.reading.zeros.hours = self.with_zeros.iter().filter_map(hours_of).collect();
         for ((number, ..), period) in self.times.iter().zip(periods) {
             let departures = match period.length {
                 0 => Profile::even(Period { length: slice as u32, ..period }),

@@ -278,7 +278,11 @@ impl<'a> Survey<'a> {
             }
             for at in sure.iter().map(|it| it.at as u32).filter(|_| self.options.are_inherited) {
                 let (start, end) = (row.id(self.departures.column), row.text(self.departures.end));
-                let time = start.map(|start| end.map_or(start.into(), |end| format!("{start}-{end}")));
+                let time: Option<String> =
+                    start.map(|start| end.map_or(start.into(), |end| format!("{start}-{end}")));
+                if let Some(time) = time.as_deref().filter(|_| own.iter().all(|it| it.0 != at)) {
+                    self.departures.note_zero(row, time);
+                }
                 let label =
                     |(axis, &name): (&Axis, _)| if axis.subject == Subject::Time { NO_LABEL } else { name };
                 let labels = self.axes.iter().zip(&names).map(label).chain([at]).collect();
