@@ -89,3 +89,19 @@ miss at 10 iterations, and holds at 20. The time that drivers could still save s
 
 A trial proposed 4 seeds and 24 iterations. We kept 5 and 20, which cost the same, since Student's factor is 2.8 for 3.2 and the seeds' default was documented.
 One long chain in place of seeds was tried there too: twelve iterations are worth about two independent ones, so an interval from one chain would be 2.4 times too narrow.
+
+## When the steps do not halve
+
+The last step alone takes on trust what the course can show. So where the seeds agree on the last two steps, their ratio is carried on, and where they agree on a change within the averaged iterations, that is too.
+Neither widens the interval of an effect whose bias halves, or of one whose steps are only noise.
+
+The rule was written first, and then worked out from 60 drawn projects in 12 small grids, each with 160 iterations under 3 seeds. The seeds' margin was scaled to five. A miss is an interval without the mean of iterations 81 to 160.
+
+| after so many iterations | misses, by the last step alone | by this rule | intervals that it widened |
+|---|---|---|---|
+| 20 | 5 | 1 | 14 |
+| 40 | 0 | 0 | 8 |
+| 80 | 0 | 0 | 8 |
+
+Afterwards a ratio of 0.8 or more was taken for 1, since an even creep gives 0.94 over few iterations and was just missed. That changed no count here. At 20 the median half-width rose from 14.5% of the effect to 16.6%. To put the last step on both sides, which is simpler, mended none of the misses that it was tried on. No published network was tried again.
+An effect that stands still and then moves cannot be seen by any rule.

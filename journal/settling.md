@@ -34,6 +34,19 @@ Three doublings in place of two also kept that study from converging, but would 
 
 Of the first 200 fresh draws, from `--first 40000`, four missed. All were grids, whose hours rose by 2.1% to 3.5% against margins of 1.3% to 1.6%. [The evidence](../docs/evidence/settling.md) has a second 200.
 
+**One settled grid in fourteen still missed,** so we recorded 107 that settle, 71 tangles and 72 forks and near ties, and worked further rules out from them. Among them were grids that had missed before.
+
+| the stated margin | grids that missed, of 107 | their median margin |
+|---|---|---|
+| As it was | 8 | 1.16% |
+| **And the hours that drivers could still save** | 2 | 1.35% |
+| And twice those | 2 | 1.46% |
+
+Most misses had stopped within ten iterations, on hours that then crept by about the gap. The same term covers the lit fork below, whose steady hours are 3% too high. It is added only to the margin that is stated, so no study stops later, and no digest changes.
+To ask for level hours by it too would have kept every study with a stalled gap of 2% from settling.
+
+The two that remain are of another kind. Their hours stand for ten iterations or more at a small gap, and then both rise together: one from 201 hours at 0.07% to 206 at 2.2%. So the further iterations are the worse ones, and their own margin covers the first figure. The rule for switching is the suspect, and was left alone.
+
 A gap has stalled if a doubling takes under a fifth off it. We did not ask whether it would reach the goal in time, since a smaller goal would then stop a study sooner.
 
 ## The tests that went

@@ -194,13 +194,8 @@ fn unfinished_ones_are_carried_on(release: &str) {
         assert!(!has_noted_its_edition || edition(out) == edition("study"), "{out} left its edition");
         assert!(ids().starts_with(&done[..5]), "{out} began again");
         let margin = rig.json(&format!("{out}/study.json"))["vehicle_hours_margin"].as_f64().unwrap();
-        println!(
-            "REL {release} {out} {} {} {margin} {}",
-            hours(out),
-            hours("study"),
-            rig.json(&format!("{out}/study.json"))["digest"]
-        );
         assert!((hours(out) / hours("study") - 1.0).abs() < 0.1, "{} against {}", hours(out), hours("study"));
+        assert!((hours(out) - hours("study")).abs() <= margin, "{} ± {margin}", hours(out));
         rig.ok(&format!("verify {out}/final"));
         assert!(rig.ok(&format!("verify {out}")).contains("runs have the digests"));
         let record = format!("{out}/chain-record.json");

@@ -239,14 +239,12 @@ fn a_recomputation_that_stops_just_before_its_last_loading_is_resumed() {
     let rig = Rig::new();
     rig.ok("example town");
     rig.ok("assign town/scenario.toml --iterations 2 --workers 2 --out study");
-    let (digest, obstacle) =
-        (rig.json("study/study.json")["digest"].clone(), rig.path("study/final/run.json"));
-    std::fs::rename(&obstacle, rig.path("run.json")).unwrap();
-    rig.ok("run phold.toml --sequential --out another");
-    std::fs::copy(rig.path("another/run.json"), &obstacle).unwrap();
-    rig.start("resume study --recompute").exits_with(2).says("final");
+    let (digest, obstacle) = (rig.json("study/study.json")["digest"].clone(), rig.path("study/chain.json"));
+    std::fs::rename(&obstacle, rig.path("chain.json")).unwrap();
+    rig.write("study/chain.json", "not yet");
+    rig.start("resume study --recompute").exits_with(2).says("chain.json");
     assert_eq!(rig.status("study")["state"], "finished");
-    std::fs::rename(rig.path("run.json"), obstacle).unwrap();
+    std::fs::rename(rig.path("chain.json"), obstacle).unwrap();
 
     // As an earlier release left it, with the old last loading still in its place.
     rig.ok("resume study --recompute");

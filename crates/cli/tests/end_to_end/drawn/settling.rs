@@ -20,6 +20,7 @@ fn four_times_the_iterations_leave_the_hours_within_their_margin() {
         let (margin, iterations) = (study["vehicle_hours_margin"].as_f64().unwrap(), &study["iterations"]);
         let of_gap = hours(&study) * study["gap"].as_f64().map(|gap| gap / (1.0 + gap)).unwrap();
         assert!(study["settled"] == false || margin - of_gap < 0.02 * hours(&study), "{seed}: {margin}");
+        assert!(study["settled"] == false || of_gap < 0.06 * hours(&study), "{seed}: {of_gap}");
         rig.ok(&format!(
             "resume study --no-report --gap 0 --iterations {}",
             4 * iterations.as_u64().unwrap()

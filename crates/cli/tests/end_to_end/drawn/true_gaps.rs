@@ -319,19 +319,16 @@ fn so_has_one_with_a_green_wave() {
     check_true_gaps(12, 0.02, draw_wave);
 }
 
-/// So few trips can keep the hours swinging by more than counts as level, so those that do not settle are held to it too.
+/// So few trips can keep the hours swinging by more than counts as level, as they do under seed 3.
 #[test]
 fn so_has_one_in_a_grid_with_arrows() {
-    let have_settled = each_case(0..8, |seed, dice| {
+    each_case(0..8, |seed, dice| {
         let rig = draw_grid(dice);
         let study = rig.assign("--set end=18:00 --no-report --skim-minutes 0", "study");
         let gap = true_gap(&rig);
         assert!(gap <= 0.02, "{seed}: a true gap of {gap:.4}");
-        println!("GRID {seed} {}", study["ending"]);
-        study["settled"] == true
+        assert!(study["settled"] == true || seed == 3, "{seed} did not settle");
     });
-    let count = have_settled.iter().filter(|&&has_settled| has_settled).count();
-    assert!(4 * count >= 3 * have_settled.len(), "only {count} settled");
 }
 
 /// Gives the share that converged.

@@ -16,7 +16,7 @@ use tidewarp_traffic::Settings;
 use tidewarp_traffic::rules::{ClassId, Classes};
 
 use self::coverage::Coverage;
-use self::pivot::Known;
+use self::pivot::{Known, Spreads};
 pub use self::saved::SavedTables;
 use self::saved::Terms;
 use self::table::{Setting, Table, is_calibrated};
@@ -152,11 +152,12 @@ impl OtherDemand {
         let table = setting.read(path)?;
         let all = hull(before.iter().map(|it| it.period).chain([setting.span]));
         let coverage = Coverage::of(&table, &known, all);
+        let spreads = Spreads::of([&before, &table.volumes], table.is_a_list);
         let Table { place, volumes, classes, mut reading, mut warnings, .. } = table;
         let imported = if base.is_none() { all } else { setting.span };
         check_times(&volumes, [imported, Period::new(start.min(LATEST)..end.min(LATEST))], &place)?;
 
-        let before = pivot::in_periods_of(&volumes, before, &coverage);
+        let before = pivot::in_periods_of(&volumes, before, &coverage, &spreads);
         let (mut totals, mut others) = (vec![[0.0; 2]; Classes::MOST], 0);
         before.iter().for_each(|it| totals[usize::from(it.class)][1] += it.trips);
         for it in &known {
@@ -197,7 +198,7 @@ impl OtherDemand {
 
         let common_factor = base.is_none().then(|| common_factor::find([&before, &volumes])).flatten();
         let common_factor = common_factor.map(|(class, factor)| (setting.name_of(class), factor));
-        let (changes, unrouted) = pivot::changes(known, [before, volumes], &scales, &setting);
+        let (changes, unrouted) = pivot::changes(known, [before, volumes], &scales, &spreads, &setting);
         Ok(Self { changes, reading, warnings, unrouted, common_factor })
     }
 }

@@ -17,8 +17,9 @@ use crate::reach::Reach;
 
 /// Where a table's periods overlap, a trip's own is looked for among so many.
 const MOST_OVERLAPS: usize = 256;
-/// A table's periods begin and end on multiples of the first, and a list's row is spread over no more than the second.
-const ROUND_MS: u32 = 300_000;
+const MINUTE_MS: u32 = 60_000;
+/// The periods that a list's rows name begin and end on multiples of this.
+const ROUND_MS: u32 = 5 * MINUTE_MS;
 const LONGEST_SPREAD_MS: u32 = 900_000;
 /// Volumes that differ by no greater share are the same figure, summed in another order or saved with fewer digits.
 const PRECISION: f64 = 1e-7;
@@ -41,7 +42,7 @@ pub struct Known {
 }
 
 struct Cell {
-    /// With the [name](name_of) of its period.
+    /// With the [name](Spreads::name_of) of its period.
     key: (ClassId, [u32; 2], Period),
     period: Period,
     /// Without the project, and with it.
@@ -55,21 +56,49 @@ fn holds(outer: Period, inner: Period) -> bool {
     (outer.start..=outer.start + outer.length).contains(&(inner.start + inner.length / 2))
 }
 
-/// Whether it is the moment of a row in a list, or the short time after that in which the row's trips leave. How long that is
-/// follows from the list's largest row, so only its start tells the row.
-fn is_a_moment(Period { start, length }: Period) -> bool {
-    let is_round = [start, length].iter().all(|time| time.is_multiple_of(ROUND_MS));
-    length == 0 || length <= LONGEST_SPREAD_MS && !is_round
-}
+/// The lengths of the short times in which the trips of a list's rows leave. Such a length follows from the list's largest row,
+/// so only its start tells a row.
+pub struct Spreads(Vec<u32>);
 
-/// What both tables know a period's cell by.
-fn name_of(period: Period) -> Period {
-    if is_a_moment(period) { Period { length: 0, ..period } } else { period }
+impl Spreads {
+    /// A length is judged by all of a table's periods that have it: real ones are whole minutes, and don't overlap.
+    pub fn of(tables: [&[Volume]; 2], is_project_a_list: bool) -> Self {
+        let mut lengths = Vec::new();
+        for table in tables {
+            let short = table.iter().map(|it| it.period).filter(|it| it.length <= LONGEST_SPREAD_MS);
+            let mut periods = Vec::from_iter(short.map(|it| [it.length, it.start]));
+            periods.par_sort_unstable();
+            periods.dedup();
+            for alike in periods.chunk_by(|one, next| one[0] == next[0]) {
+                let length = alike[0][0];
+                let overlap = alike.windows(2).any(|two| two[1][1] - two[0][1] < length);
+                let are_round = alike.as_flattened().iter().all(|time| time.is_multiple_of(ROUND_MS));
+                if !length.is_multiple_of(MINUTE_MS) || overlap || is_project_a_list && !are_round {
+                    lengths.push(length);
+                }
+            }
+        }
+        Self(lengths)
+    }
+
+    fn is_a_moment(&self, period: Period) -> bool {
+        period.length == 0 || self.0.contains(&period.length)
+    }
+
+    /// What both tables know a period's cell by.
+    fn name_of(&self, period: Period) -> Period {
+        if self.is_a_moment(period) { Period { length: 0, ..period } } else { period }
+    }
 }
 
 /// The base's volumes in the times of which the project's table speaks. They are shared out among the periods that it has for their
 /// class and zones, as far as it has any.
-pub fn in_periods_of(project: &[Volume], base: Vec<Volume>, coverage: &Coverage) -> Vec<Volume> {
+pub fn in_periods_of(
+    project: &[Volume],
+    base: Vec<Volume>,
+    coverage: &Coverage,
+    spreads: &Spreads,
+) -> Vec<Volume> {
     let mut periods = Vec::from_iter(project.iter().map(|it| ((it.class, it.zones), it.period)));
     periods.par_sort_unstable();
     let shares_of = |base: Volume| {
@@ -78,10 +107,14 @@ pub fn in_periods_of(project: &[Volume], base: Vec<Volume>, coverage: &Coverage)
             &periods[periods.partition_point(|it| it.0 < pair)..periods.partition_point(|it| it.0 <= pair)];
         let from_its_start = others[others.partition_point(|it| it.1.start < own.start)..].iter();
         let mut others = others.iter().map(|it| it.1).filter(|it| it.length > 0);
-        if from_its_start.take_while(|it| it.1.start == own.start).any(|it| name_of(it.1) == name_of(own)) {
+        if from_its_start
+            .take_while(|it| it.1.start == own.start)
+            .any(|it| spreads.name_of(it.1) == spreads.name_of(own))
+        {
             return vec![base];
-        } else if is_a_moment(own) {
-            let period = others.rfind(|&other| !is_a_moment(other) && holds(other, own)).unwrap_or(own);
+        } else if spreads.is_a_moment(own) {
+            let period =
+                others.rfind(|&other| !spreads.is_a_moment(other) && holds(other, own)).unwrap_or(own);
             return Vec::from_iter(coverage.has(base.class, period).then_some(Volume { period, ..base }));
         }
         let (mut parts, mut at, end) = (Vec::new(), own.start, own.start + own.length);
@@ -106,10 +139,12 @@ pub fn changes(
     mut known: Vec<Known>,
     tables: [Vec<Volume>; 2],
     scales: &[f64],
+    spreads: &Spreads,
     Setting { roads, zones, .. }: &Setting,
 ) -> (TripChanges, u64) {
     known.par_sort_by_key(|it| (it.class, it.depart));
-    let (cells, has_choices) = (cells_of(&known, tables), zones.iter().any(|zone| zone.nodes.len() > 1));
+    let (cells, has_choices) =
+        (cells_of(&known, tables, spreads), zones.iter().any(|zone| zone.nodes.len() > 1));
     let (mut is_dropped, mut added, mut serial) = (vec![false; known.len()], BTreeMap::<_, u32>::new(), 0);
     let (mut gains, mut losses) = (Rounder::default(), Rounder::default());
     for of_class in cells.chunk_by(|one, next| one.key.0 == next.key.0) {
@@ -157,8 +192,8 @@ pub fn changes(
 }
 
 /// In order. A trip that the base has no volume for is in none.
-fn cells_of(known: &[Known], tables: [Vec<Volume>; 2]) -> Vec<Cell> {
-    let key = |it: &Volume| (it.class, it.zones, name_of(it.period));
+fn cells_of(known: &[Known], tables: [Vec<Volume>; 2], spreads: &Spreads) -> Vec<Cell> {
+    let key = |it: &Volume| (it.class, it.zones, spreads.name_of(it.period));
     let mut all = Vec::from_iter(
         tables.into_iter().zip(0_u8..).flat_map(|(table, case)| table.into_iter().map(move |it| (it, case))),
     );
@@ -171,7 +206,8 @@ fn cells_of(known: &[Known], tables: [Vec<Volume>; 2]) -> Vec<Cell> {
         let begun =
             cells.partition_point(|it| it.key <= (class, zones, Period { start: depart, length: u32::MAX }));
         let of_pair = (0..begun).rev().take_while(|&at| (cells[at].key.0, cells[at].key.1) == (class, zones));
-        let own = cells.binary_search_by_key(&(class, zones, name_of(period)), |it| it.key).into_iter();
+        let own =
+            cells.binary_search_by_key(&(class, zones, spreads.name_of(period)), |it| it.key).into_iter();
         let moment = Period { start: depart, length: 0 };
         own.chain(of_pair.take(MOST_OVERLAPS).filter(|&at| holds(cells[at].period, moment)))
             .find(|&at| cells[at].volumes[0] > 0.0)

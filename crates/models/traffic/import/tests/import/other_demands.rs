@@ -422,3 +422,34 @@ fn a_zero_in_an_hour_that_is_only_a_number_ends_no_other_hours_trips() {
     let found = ["late.csv", "pair.csv"].map(|name| totals(&import.other_demand(name, None).unwrap()));
     assert_eq!(found, [[10, 0], [20, 0]]);
 }
+
+#[test]
+fn a_list_with_round_times_changes_by_one_row_whatever_its_largest_weight() {
+    let list = |largest: u32| {
+        let row = |row: u32| {
+            let (minute, weight) =
+                (row % 11 * 5 + u32::from(row % 7 == 6), if row == 0 { largest } else { 9 + row });
+            format!("1,{},07:{minute:02},{weight}\n", 2 + row % 2)
+        };
+        format!("origin,destination,depart,weight\n{}", String::from_iter((0..20).map(row)))
+    };
+    for [before, after] in [[220, 230], [230, 220], [150, 152], [152, 150], [75, 76], [30, 45], [45, 75]] {
+        let import = star().with("demand.csv", list(before)).with("own.csv", list(after)).import(&[]);
+        let due = [before.saturating_sub(after), after.saturating_sub(before)];
+        assert_eq!(totals(&import.other_demand("own.csv", None).unwrap()), due, "{before} {after}");
+    }
+}
+
+#[test]
+fn short_periods_are_not_taken_for_a_lists_rows() {
+    let table = |minutes: u32| {
+        let clock = |minute: u32| format!("{:02}{:02}", 7 + minute / 60, minute % 60);
+        let row =
+            |at: u32| format!("1,2,{}_{},{}\n", clock(at * minutes), clock((at + 1) * minutes), 20 * minutes);
+        format!("o_zone_id,d_zone_id,time_period,volume\n{}", String::from_iter((0..60 / minutes).map(row)))
+    };
+    for [before, after] in [[12, 6], [6, 12], [6, 15], [15, 6]] {
+        let import = star().with("demand.csv", table(before)).with("own.csv", table(after)).import(&[]);
+        assert_eq!(totals(&import.other_demand("own.csv", None).unwrap()), [0, 0], "{before} {after}");
+    }
+}
