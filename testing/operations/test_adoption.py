@@ -11,6 +11,10 @@ SHORT = 2_000_000
 HOSTS, OLD = [0, 1, 2], [3, 4, 5]
 
 
+def rows(cluster, run):
+    return cluster.site.run("follow", f"{cluster.url()}/runs/{run}").stdout
+
+
 def at_home(site, machine):
     return [name for folder in site.folder.glob(f"d{machine}/saved-*") for name in os.listdir(folder)]
 
@@ -121,11 +125,13 @@ def test_a_return_from_another_etcd_brings_deletions_but_none_of_a_run_that_they
     cluster = site.cluster([0, 1]).start()
     deleted, held, expired, resumed, repeated = (cluster.finished(1, end=SHORT) for _ in range(5))
     running, own = cluster.submit(3, work_ns=20_000_000), cluster.identity()
+    first_rows = rows(cluster, held)
     cluster.kill()
     away = site.cluster([0, 1], *site.etcd()).start()
     away.run("adopt", "--from", own)
     assert away.order(f"/runs/{running}/cancel", "POST", {}) == 204
     anew, origin = away.finished(2, end=SHORT), away.identity()
+    kept = dict.fromkeys([held, expired, resumed, repeated], first_rows) | {anew: rows(away, anew)}
     away.run("delete", deleted, held, running, anew, resumed, repeated)
     away.kill()
     away.options = [*away.options, "--keep", "1s"]
@@ -142,8 +148,17 @@ def test_a_return_from_another_etcd_brings_deletions_but_none_of_a_run_that_they
     assert len(cluster.states()) == 7
     assert cluster.run("adopt", "--from", origin).stdout.count("will be deleted") == 2
     cluster.kill()
-    assert set(cluster.start().states()) == {held, expired, anew, resumed, repeated}
-    until("no foreign run", lambda: cluster.ask("/foreign") == (200, b"[]"))
+    cluster.start()
+
+    def has_settled():
+        status, foreign = cluster.ask("/foreign")
+        assert status != 200 or foreign == b"[]"
+        states = cluster.states()
+        assert set(states) == set(kept)
+        return status == 200 and set(states.values()) == {"finished"}
+
+    until("every run to be finished", has_settled)
+    assert {run: rows(cluster, run) for run in kept} == kept
 
 
 @pytest.mark.parametrize("is_released", [False, True])

@@ -46,12 +46,23 @@ fn the_disks_keep_their_runs_and_a_deletion_holds_however_late_the_disk_comes_th
     let mut after = successor(&before, 3, &id);
     [0, 2].into_iter().for_each(|machine| move_disk((&before, machine), (&after, machine)));
     (1..3).for_each(|machine| after.boot(machine));
-    assert!((1..3).all(|machine| list(&after, machine).1.is_some()));
+    for machine in 1..3 {
+        let awaited = list(&after, machine).1.expect("the list says that it is incomplete");
+        assert!(awaited.contains(&after.api.addresses[0]), "{awaited}");
+    }
+
+    // The tombstone is enough: the old hosts are still awaited.
     after.boot(0);
+    eventually("the deletion to be known", || (status_of(&after, RUN) == 404).then_some(()));
+    for machine in 0..3 {
+        assert!(!list(&after, machine).0.contains(RUN));
+        assert_eq!(after.api.get(machine, &format!("/runs/{RUN}/tables/events")), None);
+    }
+    eventually("its files to go", || (!has_file(&after, 2, RUN)).then_some(()));
+
     declare_dead(&after, KEPT, &before.api.addresses[..3]);
     assert!(!complete_list(&after).contains(RUN));
     assert_eq!([KEPT, RUN].map(|run| status_of(&after, run)), [200, 404]);
-    eventually("its files to go", || (!has_file(&after, 2, RUN)).then_some(()));
     assert_serves_all_parts(&after, KEPT);
     delete(&after, KEPT);
 }
@@ -102,7 +113,12 @@ fn a_cluster_that_began_with_copies_of_anothers_disks_does_not_take_its_later_de
     move_disk((&first, 2), (&second, 2));
     let untouched = samples::files(&second.data(2).join("saved"));
     second.boot(2);
-    second.wait_until_healthy(2);
+    let await_the_deletion = |cluster: &Cluster| {
+        let is_it = |it: &serde_json::Value| it["run"] == RUN && it["adoption"] == "deleted_there";
+        let is_shown = || cluster.api.json(0, "/foreign")?.as_array()?.iter().any(is_it).then_some(());
+        eventually("the other cluster's deletion to be seen", is_shown);
+    };
+    await_the_deletion(&second);
     finish(&second, OTHER);
     assert_serves_all_parts(&second, RUN);
 
@@ -110,6 +126,7 @@ fn a_cluster_that_began_with_copies_of_anothers_disks_does_not_take_its_later_de
     second.boot(2);
     second.agent(2);
     let second = second.booted();
+    await_the_deletion(&second);
     assert_serves_all_parts(&second, RUN);
     assert!(samples::files(&second.data(2).join("saved")) == untouched);
 }

@@ -177,14 +177,18 @@ fn patches_that_come_together_all_take_effect_if_those_that_are_overtaken_are_gi
     std::thread::scope(|scope| {
         for (machine, key) in ["lead", "cell", "runs_at_once"].into_iter().enumerate() {
             let body = serde_json::json!({ "settings": { key: 7 } }).to_string();
-            let send = move || {
-                let seen = String::from_utf8(api.get(machine, &format!("{path}/cancels"))?).unwrap();
-                api.request(Method::POST, machine, &format!("{path}/resume?after={seen}"))
-                    .body(body.clone())
-                    .send()
-                    .ok()
+            // Only a refusal calls for a new ticket.
+            let give = move || {
+                let seen = eventually("a ticket", || api.get(machine, &format!("{path}/cancels")));
+                let url = format!("{path}/resume?after={}", String::from_utf8(seen).unwrap());
+                let send = || api.request(Method::POST, machine, &url).body(body.clone()).send().ok();
+                eventually("an answer", || send().filter(|it| it.status() != 503)).status()
             };
-            scope.spawn(move || eventually("a resumption", || send().filter(|it| it.status() == 204)));
+            // Each of its two rivals can overtake it once.
+            scope.spawn(move || {
+                let last = (0..3).map(|_| give()).find(|&status| status != 409);
+                assert_eq!(last, Some(reqwest::StatusCode::NO_CONTENT), "{key}");
+            });
         }
     });
     let settings = job.manifest(&cluster).settings;

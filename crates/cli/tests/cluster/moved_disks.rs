@@ -1,6 +1,7 @@
 //! What the tests of disks that change hands have in common.
 
 use std::fs;
+use std::path::Path;
 use std::process::Output;
 
 use reqwest::{Method, StatusCode};
@@ -50,7 +51,11 @@ pub fn status_of(cluster: &Cluster, run: &str) -> StatusCode {
 }
 
 pub fn has_file(cluster: &Cluster, machine: usize, start: &str) -> bool {
-    let mut files = fs::read_dir(cluster.data(machine).join("saved")).into_iter().flatten();
+    has_file_in(&cluster.data(machine).join("saved"), start)
+}
+
+pub fn has_file_in(folder: &Path, start: &str) -> bool {
+    let mut files = fs::read_dir(folder).into_iter().flatten();
     files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with(start))
 }
 
@@ -60,10 +65,14 @@ pub fn delete(cluster: &Cluster, run: &str) {
     eventually("the deletion to spread", || is_gone().then_some(()));
 }
 
+pub fn id_of(cluster: &Cluster) -> String {
+    let ask = || cluster.api.request(Method::GET, cluster.running()[0], "/agent").send().ok();
+    eventually("an answer", ask).headers()[CLUSTER_HEADER].to_str().unwrap().into()
+}
+
 /// Stops every agent, and gives the cluster's id.
 pub fn switch_off(cluster: &mut Cluster) -> String {
-    let ask = || cluster.api.request(Method::GET, cluster.running()[0], "/agent").send().ok();
-    let id = eventually("an answer", ask).headers()[CLUSTER_HEADER].to_str().unwrap().into();
+    let id = id_of(cluster);
     cluster.kill_together(cluster.running());
     id
 }

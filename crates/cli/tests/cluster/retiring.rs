@@ -3,8 +3,11 @@
 use std::process::Output;
 
 use serde_json::Value;
+use tidewarp_catalog::files;
+use tidewarp_node::RealDisk;
 
 use crate::job::{Job, settings};
+use crate::moved_disks::{KEPT, OTHER, finish_with, status_of};
 use crate::rig::{Cluster, eventually};
 
 fn client(cluster: &Cluster, subcommand: &str, arguments: &[&str]) -> Output {
@@ -54,4 +57,38 @@ fn dead_machines_are_shown_and_awaited_until_one_command_retires_them_for_good()
     assert!(retired.status.success(), "{retired:?}");
     cut_the_power(&mut cluster);
     await_counts(&cluster, [3, 0, 0]);
+}
+
+#[test]
+fn a_listed_host_stays_dead_through_restarts_until_it_is_heard() {
+    let mut cluster = Cluster::start(3);
+    let host = cluster.api.addresses[2].clone();
+    let restart_two = |cluster: &mut Cluster| {
+        cluster.kill_together(cluster.running());
+        (0..2).for_each(|machine| cluster.boot(machine));
+    };
+    cluster.kill(2);
+    finish_with(&cluster, KEPT, &[]);
+    eventually("it to be down", || {
+        client(&cluster, "cluster", &[]).stdout.windows(6).find(|it| it == b"1 down").map(drop)
+    });
+    let retired = client(&cluster, "retire", &[&host]);
+    assert!(retired.status.success(), "{retired:?}");
+    for _ in 0..2 {
+        restart_two(&mut cluster);
+        assert_eq!([KEPT, OTHER].map(|run| status_of(&cluster, run)), [200, 404]);
+        assert!(client(&cluster, "runs", &[]).status.success());
+    }
+
+    cluster.boot(2);
+    for machine in 0..2 {
+        let catalog = || Some(files::read(&RealDisk::inside(cluster.data(machine))).ok()?.catalog);
+        eventually("a disk to note its return", || {
+            catalog().filter(|it| it.guest(&host.as_str().into()).belongs())
+        });
+    }
+    restart_two(&mut cluster);
+    assert_eq!(await_counts(&cluster, [3, 1, 1])["awaited"][0], host);
+    let unknown = || cluster.api.request(reqwest::Method::GET, 0, &format!("/runs/{OTHER}")).send().ok();
+    assert_eq!(eventually("an answer", unknown).status(), 503);
 }

@@ -56,7 +56,11 @@ fn disks_that_come_back_together_do_not_bring_the_deletion_of_a_run_that_stayed_
     let mut second = second.booted();
     adopt(&second, &id);
     assert_eq!(status_of(&second, RUN), 200);
+    let homes = [0, 1].map(|machine| second.data(machine).join(format!("saved-{}", id_of(&second))));
+    let is_kept = || homes.iter().any(|home| has_file_in(home, RUN));
+    assert!(is_kept());
     command(&second, Method::DELETE, &format!("/runs/{RUN}"), Vec::new());
+    eventually("its files to leave the cluster's own folders", || (!is_kept()).then_some(()));
     switch_off(&mut second);
 
     (0..2).for_each(|machine| move_disk((&second, machine), (&first, 1 + machine)));

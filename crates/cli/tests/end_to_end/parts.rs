@@ -8,7 +8,7 @@ use tidewarp_results::{Folder, State, part_name};
 use tidewarp_rows::count_rows;
 
 use crate::holding::after_parts;
-use crate::resuming::{STOPS, interrupted_run};
+use crate::resuming::every_stop;
 use crate::rig::{PHOLD, Results, Rig, SLOWLY, TOWN};
 
 fn files(rig: &Rig, folder: &str) -> BTreeMap<String, Vec<u8>> {
@@ -42,9 +42,7 @@ fn parts_are_the_same_whatever_the_workers_and_the_checkpoints() {
 
 #[test]
 fn a_stopped_folder_holds_every_saved_row_and_its_tail_gives_way_to_a_part() {
-    for stop in STOPS {
-        check_stopped_folder(stop());
-    }
+    every_stop().for_each(check_stopped_folder);
 }
 
 fn check_stopped_folder((rig, expected): (Rig, Results)) {
@@ -76,17 +74,18 @@ fn check_stopped_folder((rig, expected): (Rig, Results)) {
 /// The folder is ahead of the disks, and the rest of the run is then cut at other times.
 #[test]
 fn a_run_resumed_from_old_disks_has_no_row_twice() {
-    let (rig, expected) = interrupted_run(2);
-    rig.copy("out", "old");
-    rig.interrupt_at("resume out", after_parts(rig.parts("out", "events").len() + 3));
-    for state in ["machines", "local"] {
-        fs::remove_dir_all(rig.path("out").join(state)).unwrap();
-        rig.copy(&format!("old/{state}"), "out");
+    for (rig, expected) in every_stop() {
+        rig.copy("out", "old");
+        rig.interrupt_at("resume out", after_parts(rig.parts("out", "events").len() + 3));
+        for state in ["machines", "local"] {
+            fs::remove_dir_all(rig.path("out").join(state)).unwrap();
+            rig.copy(&format!("old/{state}"), "out");
+        }
+        rig.ok("resume out --checkpoint-interval 1h");
+        rig.assert_results("out", &expected);
+        assert_sequential_files(&rig, "out", "events");
+        assert!(!rig.path("out/set-aside").exists());
     }
-    rig.ok("resume out --checkpoint-interval 1h");
-    rig.assert_results("out", &expected);
-    assert_sequential_files(&rig, "out", "events");
-    assert!(!rig.path("out/set-aside").exists());
 }
 
 #[test]

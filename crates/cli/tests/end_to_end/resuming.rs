@@ -21,8 +21,11 @@ pub fn interrupted_run(machines: u32) -> (Rig, Results) {
 }
 
 /// The same on two machines, for each kind of place at which Ctrl-C can find a run.
-pub const STOPS: [fn() -> (Rig, Results); 3] =
-    [|| interrupted_run(2), interrupted_at_a_parts_end, interrupted_at_full_speed];
+pub fn every_stop() -> impl Iterator<Item = (Rig, Results)> {
+    [|| interrupted_run(2), interrupted_at_a_parts_end, interrupted_at_full_speed]
+        .into_iter()
+        .map(|stop| stop())
+}
 
 fn interrupted_at_a_parts_end() -> (Rig, Results) {
     let rig = Rig::new();
@@ -63,26 +66,28 @@ pub fn copies_of_part(rig: &Rig, index: usize) -> Vec<PathBuf> {
 
 #[test]
 fn ctrl_c_leaves_a_true_prefix_and_resume_finishes_it_with_other_workers() {
-    let (rig, expected) = interrupted_run(2);
-    let stopped = rig.summary("out");
-    assert!(stopped.state == State::Stopped && stopped.missing.is_empty());
-    assert_eq!(stopped.published_gvt, Some(after_parts(3)));
-    rig.ok("verify out");
-    let read_parts =
-        || rig.parts("out", "events").iter().map(|part| fs::read(part).unwrap()).collect::<Vec<_>>();
-    let early_parts = read_parts();
+    for (kind, (rig, expected)) in every_stop().enumerate() {
+        let stopped = rig.summary("out");
+        assert!(stopped.state == State::Stopped && stopped.missing.is_empty());
+        assert!(kind > 0 || stopped.published_gvt == Some(after_parts(3)));
+        rig.ok("verify out");
+        let read_parts =
+            || rig.parts("out", "events").iter().map(|part| fs::read(part).unwrap()).collect::<Vec<_>>();
+        let early_parts = read_parts();
 
-    let mut again = rig.start_held("resume out --workers 5 --machines 3", after_parts(early_parts.len() + 1));
-    rig.wait_for_workers(&mut again, "out", 5);
-    again.interrupt();
-    rig.release();
-    assert!(rig.summary("out").published_gvt > stopped.published_gvt);
+        let mut again =
+            rig.start_held("resume out --workers 5 --machines 3", after_parts(early_parts.len() + 1));
+        rig.wait_for_workers(&mut again, "out", 5);
+        again.interrupt();
+        rig.release();
+        assert!(rig.summary("out").published_gvt > stopped.published_gvt);
 
-    rig.ok("resume out --workers 1");
-    rig.assert_results("out", &expected);
-    assert_eq!(rig.summary("out").workers, 1);
-    assert!(read_parts().starts_with(&early_parts), "a part changed");
-    assert!(rig.ok("resume out").contains("Finished"));
+        rig.ok("resume out --workers 1");
+        rig.assert_results("out", &expected);
+        assert_eq!(rig.summary("out").workers, 1);
+        assert!(read_parts().starts_with(&early_parts), "a part changed");
+        assert!(rig.ok("resume out").contains("Finished"));
+    }
 }
 
 #[test]
@@ -154,29 +159,31 @@ fn cancel_stops_a_run_that_can_be_resumed() {
 
 #[test]
 fn one_surviving_disk_is_enough() {
-    let (rig, expected) = interrupted_run(2);
-    fs::remove_dir_all(rig.path("out/machines/0")).unwrap();
-    fs::remove_dir_all(rig.path("out/events")).unwrap();
-    rig.ok("resume out");
-    rig.assert_results("out", &expected);
+    for (rig, expected) in every_stop() {
+        fs::remove_dir_all(rig.path("out/machines/0")).unwrap();
+        fs::remove_dir_all(rig.path("out/events")).unwrap();
+        rig.ok("resume out");
+        rig.assert_results("out", &expected);
+    }
 }
 
 #[test]
 fn a_piece_with_no_copy_left_stops_the_run_until_recompute_is_asked_for() {
-    let (rig, expected) = interrupted_run(2);
-    let copies = copies_of_part(&rig, 1);
-    assert_eq!(copies.len(), 2);
-    fs::remove_file(&copies[0]).unwrap();
-    fs::write(&copies[1], "rotten").unwrap();
-    let part = rig.path("out/events/part-000001.parquet");
-    let lost = fs::read(&part).unwrap();
-    fs::remove_file(&part).unwrap();
+    for (rig, expected) in every_stop() {
+        let copies = copies_of_part(&rig, 1);
+        assert_eq!(copies.len(), 2);
+        fs::remove_file(&copies[0]).unwrap();
+        fs::write(&copies[1], "rotten").unwrap();
+        let part = rig.path("out/events/part-000001.parquet");
+        let lost = fs::read(&part).unwrap();
+        fs::remove_file(&part).unwrap();
 
-    rig.start("resume out").exits_with(3).says(copies[0].file_name().unwrap().to_str().unwrap());
-    assert_eq!(rig.summary("out").missing[0], "events/part-000001.parquet");
-    rig.ok("resume out --recompute --workers 3");
-    rig.assert_results("out", &expected);
-    assert!(fs::read(part).unwrap() == lost);
+        rig.start("resume out").exits_with(3).says(copies[0].file_name().unwrap().to_str().unwrap());
+        assert_eq!(rig.summary("out").missing[0], "events/part-000001.parquet");
+        rig.ok("resume out --recompute --workers 3");
+        rig.assert_results("out", &expected);
+        assert!(fs::read(part).unwrap() == lost);
+    }
 }
 
 #[test]
@@ -199,17 +206,18 @@ fn a_finished_run_is_mended_too() {
 
 #[test]
 fn with_every_disk_lost_the_run_stops_and_does_not_start_afresh() {
-    let (rig, _) = interrupted_run(2);
-    fs::remove_dir_all(rig.path("out/machines")).unwrap();
-    rig.start("resume out").exits_with(3);
-    fs::remove_dir_all(rig.path("out/local")).unwrap();
-    // The record has given the new disks its entry for the run.
-    rig.start("resume out").exits_with(3).says("no copy is left");
-    for name in ["out/machines", "out/local"] {
-        fs::remove_dir_all(rig.path(name)).unwrap();
+    for (rig, _) in every_stop() {
+        fs::remove_dir_all(rig.path("out/machines")).unwrap();
+        rig.start("resume out").exits_with(3);
+        fs::remove_dir_all(rig.path("out/local")).unwrap();
+        // The record has given the new disks its entry for the run.
+        rig.start("resume out").exits_with(3).says("no copy is left");
+        for name in ["out/machines", "out/local"] {
+            fs::remove_dir_all(rig.path(name)).unwrap();
+        }
+        rig.start("resume out").exits_with(3).says("every checkpoint is lost");
+        assert_eq!(rig.summary("out").state, State::Stopped);
     }
-    rig.start("resume out").exits_with(3).says("every checkpoint is lost");
-    assert_eq!(rig.summary("out").state, State::Stopped);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::holding::after_parts;
-use crate::resuming::{STOPS, copies_of_part, interrupted_run};
+use crate::resuming::{copies_of_part, every_stop};
 use crate::rig::{PHOLD, Results, Rig, TOWN};
 
 #[test]
@@ -19,9 +19,7 @@ fn one_disk_of_two_gives_a_whole_finished_run() {
 
 #[test]
 fn a_damaged_copy_is_passed_over_and_a_lost_part_is_listed() {
-    for stop in STOPS {
-        damage_and_salvage(stop());
-    }
+    every_stop().for_each(damage_and_salvage);
 }
 
 fn damage_and_salvage((rig, expected): (Rig, Results)) {
@@ -54,36 +52,38 @@ fn damage_and_salvage((rig, expected): (Rig, Results)) {
 
 #[test]
 fn the_furthest_results_are_taken_though_a_later_epoch_has_less() {
-    let (rig, _) = interrupted_run(2);
-    rig.copy("out", "behind");
-    rig.interrupt_at("resume out", after_parts(rig.parts("out", "events").len() + 6));
-    // Each attempt takes new epochs, and is stopped before it has come far.
-    rig.hold_at(0);
-    for _ in 0..2 {
-        let mut attempt = rig.start("resume behind --checkpoint-interval 1h");
-        rig.wait_for_workers(&mut attempt, "behind", 2);
-        attempt.interrupt();
+    for (rig, _) in every_stop() {
+        rig.copy("out", "behind");
+        rig.interrupt_at("resume out", after_parts(rig.parts("out", "events").len() + 6));
+        // Each attempt takes new epochs, and is stopped before it has come far.
+        rig.hold_at(0);
+        for _ in 0..2 {
+            let mut attempt = rig.start("resume behind --checkpoint-interval 1h");
+            rig.wait_for_workers(&mut attempt, "behind", 2);
+            attempt.interrupt();
+        }
+        assert!(rig.summary("behind").published_gvt < rig.summary("out").published_gvt);
+        rig.ok("salvage behind/machines/0 out/machines/0 behind/machines/1 --out salvaged");
+        assert!(rig.summary("salvaged").salvaged_gvt >= rig.summary("out").published_gvt);
+        rig.ok("verify salvaged");
     }
-    assert!(rig.summary("behind").published_gvt < rig.summary("out").published_gvt);
-    rig.ok("salvage behind/machines/0 out/machines/0 behind/machines/1 --out salvaged");
-    assert!(rig.summary("salvaged").salvaged_gvt >= rig.summary("out").published_gvt);
-    rig.ok("verify salvaged");
 }
 
 /// A disk looks the same whether or not the record came to name its last manifest.
 #[test]
 fn no_checkpoint_is_called_published_or_saved() {
-    let (rig, _) = interrupted_run(2);
-    rig.copy("out", "finished");
-    rig.ok("resume finished");
-    for run in ["out", "finished"] {
-        let out = format!("{run}-salvaged");
-        let said = rig.ok(&format!("salvage {run}/machines/0 --out {out}"));
-        let summary = rig.summary(&out);
-        assert_eq!(summary.published_gvt, None);
-        assert!(summary.salvaged_gvt >= rig.summary(run).published_gvt);
-        for words in [said, summary.reason.unwrap_or_default()] {
-            assert!(!words.contains("saved"), "{words}");
+    for (rig, _) in every_stop() {
+        rig.copy("out", "finished");
+        rig.ok("resume finished");
+        for run in ["out", "finished"] {
+            let out = format!("{run}-salvaged");
+            let said = rig.ok(&format!("salvage {run}/machines/0 --out {out}"));
+            let summary = rig.summary(&out);
+            assert_eq!(summary.published_gvt, None);
+            assert!(summary.salvaged_gvt >= rig.summary(run).published_gvt);
+            for words in [said, summary.reason.unwrap_or_default()] {
+                assert!(!words.contains("saved"), "{words}");
+            }
         }
     }
 }
@@ -117,14 +117,15 @@ fn a_read_that_fails_is_named_and_is_not_taken_for_damage_or_absence() {
 
 #[test]
 fn one_agents_unreadable_folder_in_a_store_hides_no_other_and_may_have_more() {
-    let (rig, _) = interrupted_run(2);
-    fs::create_dir_all(rig.path("store/alpha:7400")).unwrap();
-    let _unreadable =
-        std::os::unix::net::UnixListener::bind(rig.path("store/alpha:7400/tombstones")).unwrap();
-    rig.copy("out/machines/1/saved", "store/beta:7400");
-    let line = format!("salvage file://{} --out salvaged", rig.path("store").display());
-    rig.start(&line).exits_with(3).says("could not be read");
-    assert!(rig.summary("salvaged").salvaged_gvt >= rig.summary("out").published_gvt);
+    for (rig, _) in every_stop() {
+        fs::create_dir_all(rig.path("store/alpha:7400")).unwrap();
+        let _unreadable =
+            std::os::unix::net::UnixListener::bind(rig.path("store/alpha:7400/tombstones")).unwrap();
+        rig.copy("out/machines/1/saved", "store/beta:7400");
+        let line = format!("salvage file://{} --out salvaged", rig.path("store").display());
+        rig.start(&line).exits_with(3).says("could not be read");
+        assert!(rig.summary("salvaged").salvaged_gvt >= rig.summary("out").published_gvt);
+    }
 }
 
 #[test]

@@ -175,7 +175,25 @@ fn a_study_whose_agents_have_lost_an_input_makes_it_again() {
     let mut running = rig.start(&format!("{study} --workers 2 --patience 2s --out out"));
     wait_for_iterations(&rig, &mut running, 2);
     running.interrupt();
-    // The run that was stopped may have finished on the agents after all, so its tables go too.
+    lose_the_agents_tables(&rig);
+    rig.start("resume out").exits_with(0).says("made again");
+    assert_eq!(digest(&rig, "out"), digest(&rig, "whole"));
+}
+
+#[test]
+fn it_stops_if_that_input_comes_out_otherwise() {
+    let rig = Rig::new();
+    let study = format!("assign {TOWN} --gap 0 --iterations 4 --workers 2 --patience 2s --out out");
+    rig.interrupt_at(&study, "002-loading");
+    rig.edit("out/chain-record.json", |record| {
+        record["runs"].as_array_mut().unwrap().last_mut().unwrap()["digest"] = "0123456789abcdef".into();
+    });
+    lose_the_agents_tables(&rig);
+    rig.start("resume out").exits_with(3).says("came out otherwise");
+}
+
+/// The run that was stopped may have finished on the agents after all, so its tables go too.
+fn lose_the_agents_tables(rig: &Rig) {
     for machine in ["0", "1"] {
         for piece in fs::read_dir(rig.path("out/machines").join(machine).join("saved")).unwrap() {
             let piece = piece.unwrap().path();
@@ -184,8 +202,6 @@ fn a_study_whose_agents_have_lost_an_input_makes_it_again() {
             }
         }
     }
-    rig.start("resume out").exits_with(0).says("made again");
-    assert_eq!(digest(&rig, "out"), digest(&rig, "whole"));
 }
 
 #[test]

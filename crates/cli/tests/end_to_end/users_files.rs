@@ -6,7 +6,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use tidewarp_results::{State, part_name};
 
-use crate::resuming::interrupted_run;
+use crate::resuming::every_stop;
 use crate::rig::{PHOLD, Rig, SLOWLY};
 use crate::samples::files;
 
@@ -178,11 +178,12 @@ fn a_comparison_is_computed_again_without_its_study() {
 
 #[test]
 fn a_foreign_tail_is_set_aside() {
-    let (rig, expected) = interrupted_run(2);
-    plant(&rig, "out/events/tail.parquet");
-    rig.ok("resume out");
-    assert_kept(&rig, "out/set-aside/events/tail.parquet");
-    rig.assert_results("out", &expected);
+    for (rig, expected) in every_stop() {
+        plant(&rig, "out/events/tail.parquet");
+        rig.ok("resume out");
+        assert_kept(&rig, "out/set-aside/events/tail.parquet");
+        rig.assert_results("out", &expected);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use tidewarp_results::State;
 
 use crate::cluster::Machines;
-use crate::resuming::interrupted_run;
+use crate::resuming::{every_stop, interrupted_run};
 use crate::rig::{PHOLD, Rig, SLOWLY};
 use crate::samples::files;
 use crate::unproved_files::strip;
@@ -39,9 +39,10 @@ fn a_finished_folder_that_lacks_a_part_is_not_reported_on_and_is_mended() {
 
 #[test]
 fn follow_says_that_a_stopped_folder_lacks_a_part() {
-    let (rig, _) = interrupted_run(2);
-    fs::remove_file(&rig.parts("out", "events")[1]).unwrap();
-    rig.start("follow out").exits_with(3).says("part-000001.parquet is missing");
+    for (rig, _) in every_stop() {
+        fs::remove_file(&rig.parts("out", "events")[1]).unwrap();
+        rig.start("follow out").exits_with(3).says("part-000001.parquet is missing");
+    }
 }
 
 #[test]

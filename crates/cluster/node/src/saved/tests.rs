@@ -250,6 +250,26 @@ fn a_change_of_store_leaves_no_folder_behind_though_another_has_the_same_files()
 }
 
 #[test]
+fn an_ipv6_agent_finds_its_folders_in_a_store_under_either_spelling() {
+    let names = ["[::1]:7400", "%5B::1%5D:7400"];
+    for names in [&names[..1], &names[1..], &names] {
+        let store = tempfile::tempdir().unwrap();
+        for (run, name) in (0..).zip(names) {
+            let folder = RealDisk::at(store.path().join(name));
+            folder.put(&format!("cluster-{HERE}"), b"").unwrap();
+            keep_piece(&folder, run);
+        }
+        let bucket = crate::Bucket::open(&format!("file://{}", store.path().display())).unwrap();
+        let own = open(Arc::new(AgentInBucket(bucket, "[::1]:7400".into())), HERE);
+        // It serves one of two folders, and offers the other's runs for adoption.
+        let offered = own.portions().unwrap().into_iter().flat_map(|it| it.runs.into_keys());
+        let found = BTreeSet::from_iter(offered.map(|run| run.0).chain(runs_on(&own)));
+        assert_eq!(runs_on(&own).len(), 1, "{names:?}");
+        assert_eq!([found.len(), std::fs::read_dir(&store).unwrap().count()], [names.len(); 2]);
+    }
+}
+
+#[test]
 fn a_label_that_vanishes_is_made_again() {
     let data = tempfile::tempdir().unwrap();
     let own = home(data.path(), HERE);

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::host::PORT;
 use crate::rig::{Rig, signal, wait_until};
@@ -183,6 +183,20 @@ fn a_declaration_during_a_stall_keeps_an_etcd_that_can_do_without_the_dead() {
     rig.expect_progress(&[1, 2]);
     signal(members[1].unwrap(), Signal::STOP);
     rig.declare_dead(1, &[0]).unwrap_err();
+    signal(members[1].unwrap(), Signal::CONT);
+    rig.expect_progress(&[1, 2]);
+    assert_eq!((rig.records(), [1, 2].map(|host| rig.member(host))), (1, members));
+}
+
+/// The member's threads stop one by one, so it may still answer.
+#[test]
+fn so_does_one_just_as_the_stall_begins() {
+    let mut rig = formed(Rig::on_loopback(3), THREE);
+    let members = [1, 2].map(|host| rig.member(host));
+    rig.kill(&[0]);
+    rig.expect_progress(&[1, 2]);
+    kill_process(Pid::from_raw(members[1].unwrap() as i32).unwrap(), Signal::STOP).unwrap();
+    rig.declare_dead(1, &[0]).ok();
     signal(members[1].unwrap(), Signal::CONT);
     rig.expect_progress(&[1, 2]);
     assert_eq!((rig.records(), [1, 2].map(|host| rig.member(host))), (1, members));
