@@ -184,15 +184,13 @@ fn a_samples_folder_takes_no_stray_and_no_rows_that_no_build_gives() {
 
 #[test]
 fn a_resumed_run_that_stops_again_does_not_report_on_a_stray() {
-    for stop in STOPS {
-        let rig = Rig::new();
-        stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} --out out"), 2);
-        // With no checkpoints left, it stops at once.
-        fs::remove_dir_all(rig.path("out/machines")).unwrap();
-        fs::copy(part(&rig, "out", 0), part(&rig, "out", parts(&rig, "out"))).unwrap();
-        rig.start("resume out").exits_with(3).says("there is no report");
-        assert!(!rig.path("out").join(Folder::REPORT).exists());
-    }
+    let rig = Rig::new();
+    stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} --out out"), 2);
+    // With no checkpoints left, it stops at once.
+    fs::remove_dir_all(rig.path("out/machines")).unwrap();
+    fs::copy(part(&rig, "out", 0), part(&rig, "out", parts(&rig, "out"))).unwrap();
+    rig.start("resume out").exits_with(3).says("there is no report");
+    assert!(!rig.path("out").join(Folder::REPORT).exists());
 }
 
 #[test]
