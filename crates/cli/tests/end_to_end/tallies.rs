@@ -253,8 +253,85 @@ fn a_count_of_both_directions_is_never_set_against_one() {
     rig.write("files/demand.csv", "origin,destination,trips\n1,2,600\n3,4,600\n");
     rig.import("--period 07:00-08:00");
     rig.assign("", "study");
-    let record = validated(&rig, "link_id,direction,count\neast,Both,1200\nwest,Total,600\n");
+    let record = validated(&rig, "link_id,direction,count\neast,Both,1200\nwest,,600\n");
     assert!(
         record["summary"][0]["counted"] == 600.0 && record["warnings"].to_string().contains("no way back")
     );
+}
+
+/// The same cars pass `a` and `b`, whose counts disagree. So the demand shows what each of those weighs.
+#[test]
+fn a_calibration_gives_one_demand_however_often_a_road_was_counted() {
+    let rig = fan("07:00-08:00");
+    rig.write(
+        "files/demand.csv",
+        "origin,destination,class,trips\n2,3,car,900\n2,3,truck,100\n1,4,car,400\n",
+    );
+    std::fs::remove_dir_all(rig.path("roads"))
+        .and_then(|()| std::fs::remove_dir_all(rig.path("study")))
+        .unwrap();
+    rig.import("");
+    rig.assign("", "study");
+    let adjusted = |out: &str, of_a: &str| {
+        let rows = format!("{of_a} b,car,1,1000 c,car,1,300").replace(' ', "\n");
+        rig.write("counts.csv", &format!("link_id,class,day,count\n{rows}\n"));
+        rig.ok(&format!(
+            "calibrate study --counts counts.csv --holdout 0 --rounds 1 --sequential --no-report --out {out}"
+        ));
+        rig.json(&format!("{out}/calibration.json"))["counts"][0]["after"].as_f64().unwrap()
+    };
+    let once = adjusted("once", "a,car,1,1200 a,truck,1,150");
+    for (out, of_a) in [
+        ("days", "a,car,1,1150 a,car,2,1200 a,car,3,1250 a,car,4,1200 a,truck,1,150"),
+        ("dead", "a,car,1,1150 a,car,2,0 a,car,3,1250 a,truck,1,150"),
+        ("all", "a,car,1,1200 a,truck,1,150 a,all,1,1350"),
+    ] {
+        let cars = adjusted(out, of_a);
+        assert!((cars - once).abs() <= 3.0, "{out}: {cars} for {once}");
+    }
+}
+
+#[test]
+fn a_total_is_not_set_against_half_of_a_divided_road() {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
+    rig.write("files/node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n3,1000,30\n4,0,30\n5,1000,600\n");
+    let links = "east,1,2,1000,Main\nend,2,3,30,\nwest,3,4,1000,Main\nlane,3,5,570,Mill";
+    rig.write("files/link.csv", &format!("link_id,from_node_id,to_node_id,length,name\n{links}\n"));
+    rig.write("files/demand.csv", "origin,destination,trips\n1,4,300\n1,5,100\n");
+    rig.import("");
+    rig.assign("", "study");
+    let record = validated(&rig, "link_id,direction,count\neast,Total,700\nlane,Total,100\n");
+    assert!(record["warnings"].to_string().contains("no way back, such as `east`: 1"), "{record}");
+    assert_eq!([&record["summary"][0]["counted"], &record["summary"][0]["modelled"]], [100.0, 100.0]);
+}
+
+#[test]
+fn a_road_is_counted_once_whatever_its_days_stations_and_classes_are_called() {
+    let rig = fan("07:00-08:00");
+    let classes = "pedal_cycles,two_wheeled_motor_vehicles,cars_and_taxis,LGVs,all_HGVs,all_motor_vehicles";
+    for (number, (table, is_asked_about)) in [
+        ("link_id,date,count\na,2031-03-05,380\na,2031-03-06,420\na,Total,800".to_owned(), false),
+        ("link_id,station,count\na,12_EB,250\na,12_WB,150".into(), true),
+        (format!("link_id,{classes}\na,9,4,336,40,20,400"), true),
+        ("link_id,Tue,Wed,Thu,Average\na,380,430,390,400".into(), true),
+        ("link_id,2029,2031\na,350,400".into(), true),
+        ("Flows in veh/h\nlink_id,from,to,count\na,07:00,07:30,400\na,07:30,08:00,400".into(), true),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        rig.write("counts.csv", &(table + "\n"));
+        let (mut file, out) = ("counts.csv", format!("checked{number}"));
+        if is_asked_about {
+            let mut refused = rig.start("validate study --counts counts.csv --out refused");
+            refused.exits_with(2);
+            let said = refused.complaints();
+            rig.write("counts.toml", &said[said.find("[[table]]").unwrap()..]);
+            file = "counts.toml";
+        }
+        rig.ok(&format!("validate study --counts {file} --out {out}"));
+        assert_near(&rig.json(&format!("{out}/validation.json"))["summary"][0]["counted"], &400.into(), &out);
+    }
 }

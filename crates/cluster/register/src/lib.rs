@@ -19,7 +19,7 @@ mod spares;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use etcd::client::{EtcdTls, History, Lack};
+pub use etcd::client::{EtcdCheck, EtcdTls, History, Lack};
 pub use etcd::driver::{Host, Supervision, SupervisionSettings, find_etcd};
 pub use etcd::supervisor;
 pub use register::{Register, Swap};
@@ -36,6 +36,10 @@ pub enum Error {
     Settings(String),
     #[error("these hosts neither answer nor were declared dead: {}", .0.join(", "))]
     Silent(Vec<String>),
+    #[error(
+        "{0} still takes connections, so its agent is only paused or hung, and to declare it dead could split the cluster; kill that agent first"
+    )]
+    Alive(String),
     #[error(transparent)]
     Credentials(#[from] tidewarp_credentials::Error),
     #[error(transparent)]

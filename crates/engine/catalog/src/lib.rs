@@ -16,15 +16,17 @@ mod exchange;
 pub mod files;
 mod guest;
 mod item;
+mod line;
 mod old_cancels;
 mod table;
 mod ticket;
 
-pub use decisions::Decisions;
+pub use decisions::{Decisions, MOST_COMMANDS};
 pub use deletion::{Grounds, Witness};
 pub use entry::{Detail, Entry, Retention, SavedSettings, Stamp, Standing, Turn};
 pub use exchange::{Comparison, News, Position, Replica, Report};
 pub use guest::Guest;
 pub use item::Item;
+pub use line::{Class, Line};
 pub use table::{Catalog, Place};
 pub use ticket::{CommandId, Date, Heads, Ticket};

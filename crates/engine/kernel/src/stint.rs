@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_model::LpId;
+use tidewarp_model::TileId;
 
 /// A clock costs about as much to read as a light event does to run.
 const EVENTS_BETWEEN_GLANCES: usize = 64;
@@ -20,13 +20,22 @@ pub trait Clock {
         Duration::ZERO
     }
 
-    /// This LP is about to be started, closed or run for good, or, in a wary stint, to handle an event. Or it is the first of a
-    /// tile whose constants are about to be built.
-    fn note_lp(&mut self, _: LpId) {}
-
     /// It may take away each table's rows, which then belong to the next cut. If an LP has more for the same time, they
     /// come first in the table's next portion, and last in this one.
     fn take_rows(&mut self, _: &mut [Vec<u64>]) {}
+
+    /// A tile that is larger than this leaves a cut through [`Self::take_tile_end`].
+    fn room_for_a_tile(&mut self) -> usize {
+        usize::MAX
+    }
+
+    /// Takes the next bytes of such a tile. They all follow those that the cut then has of it.
+    fn take_tile_end(&mut self, _: TileId, _: Vec<u8>) {
+        unreachable!("every tile has room")
+    }
+
+    /// It may take away the tiles that the cut in hand has saved so far. It is asked after each tile.
+    fn take_tiles(&mut self, _: &mut Vec<(TileId, Vec<u8>)>) {}
 
     /// It may copy a table's rows for the cut in hand from where they lie. If it says so, the cut leaves them out.
     fn copy_rows(&mut self, _table: usize, _lists: &[&[u64]]) -> bool {
@@ -115,13 +124,6 @@ impl<'a> Stint<'a> {
     pub fn take_time_off(&mut self) -> Duration {
         let before = std::mem::replace(&mut self.time_off, self.clock.time_off());
         self.time_off.saturating_sub(before)
-    }
-
-    #[inline(always)]
-    pub fn begin_event(&mut self, lp: LpId) {
-        if self.is_wary {
-            self.clock.note_lp(lp);
-        }
     }
 
     /// How many events may be run before it is time to ask [`Stint::is_over`], if each takes up to so many bytes.

@@ -8,7 +8,7 @@ use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Address, EpochId, Parcel, Settings};
 use tidewarp_kernel::{Clock, CutSums, Stowed};
 use tidewarp_messages::{Blocks, Cargo, Report};
-use tidewarp_model::{LpId, Scenario, Table, TileId, Time, WorkerId};
+use tidewarp_model::{Pulse, Scenario, Table, TileId, Time, WorkerId};
 
 /// All that a fresh worker needs to begin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +67,10 @@ pub enum Notice {
     NoRoom(String),
     /// By table, some of the rows of the next cut.
     Rows(Vec<Blocks>),
+    /// The first tiles of the cut in hand, which the worker has no room to keep.
+    Tiles(Vec<(TileId, Parcel)>),
+    /// The next bytes of a tile that is too large to hold even by itself. They all follow those that the cut has of it.
+    TileEnd(TileId, Parcel),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,8 +119,10 @@ pub trait Host {
     fn glance(&mut self) -> Duration {
         self.now()
     }
-    /// Lets the agent see whose handler is running, in case it never returns.
-    fn note_lp(&mut self, _: Option<LpId>) {}
+    /// Where the agent sees which call into the model is running, in case it never returns.
+    fn pulse(&self) -> Option<&Pulse> {
+        None
+    }
     /// Sends a notice to the agent now, and returns when it no longer takes any of the worker's memory.
     fn send_now(&mut self, notice: Notice);
     /// Puts bytes on the machine's disk, if that takes them.
@@ -146,7 +152,7 @@ pub(super) struct HostClock<'a, H: Host>(pub &'a mut H);
 
 impl<H: Host> Drop for HostClock<'_, H> {
     fn drop(&mut self) {
-        self.0.note_lp(None);
+        self.0.pulse().inspect(|pulse| pulse.begin_call(None));
     }
 }
 
@@ -163,10 +169,6 @@ impl<H: Host> Clock for HostClock<'_, H> {
         let Stamp { wall, cpu } = self.0.stamp();
         wall.saturating_sub(cpu)
     }
-
-    fn note_lp(&mut self, lp: LpId) {
-        self.0.note_lp(Some(lp));
-    }
 }
 
 /// The same for work that is done for good, whose rows it sends ahead of the cut.
@@ -176,11 +178,15 @@ pub(super) struct RowClock<'a, H: Host> {
     /// Each table's rows, if a cut has had them copied, and the time that it took.
     pub copied: Vec<Blocks>,
     pub copying_took: Duration,
+    /// A cut's saved tiles are sent ahead whenever they take more than this.
+    pub room_for_tiles: usize,
+    saved_bytes: usize,
 }
 
 impl<'a, H: Host> RowClock<'a, H> {
     pub fn new(host: &'a mut H, tables: &'a [Table]) -> Self {
-        Self { host: HostClock(host), tables, copied: Vec::new(), copying_took: Duration::ZERO }
+        let (copied, copying_took, saved_bytes) = Default::default();
+        Self { host: HostClock(host), tables, copied, copying_took, room_for_tiles: usize::MAX, saved_bytes }
     }
 }
 
@@ -197,10 +203,6 @@ impl<H: Host> Clock for RowClock<'_, H> {
         self.host.time_off()
     }
 
-    fn note_lp(&mut self, lp: LpId) {
-        self.host.note_lp(lp);
-    }
-
     fn stow(&mut self, bytes: Vec<u8>) -> Stowed {
         let parcel = self.host.0.stow(bytes);
         Box::new(|| parcel.into_bytes().expect("the disk has lost a large call's messages").into())
@@ -213,11 +215,31 @@ impl<H: Host> Clock for RowClock<'_, H> {
         true
     }
 
+    fn room_for_a_tile(&mut self) -> usize {
+        self.room_for_tiles
+    }
+
+    fn take_tile_end(&mut self, tile: TileId, bytes: Vec<u8>) {
+        self.host.0.send_now(Notice::TileEnd(tile, bytes.into()));
+    }
+
+    fn take_tiles(&mut self, tiles: &mut Vec<(TileId, Vec<u8>)>) {
+        self.saved_bytes += tiles.last().map_or(0, |(_, bytes)| bytes.len());
+        if self.saved_bytes > self.room_for_tiles {
+            self.saved_bytes = 0;
+            self.host.0.send_now(Notice::Tiles(parcel_up(std::mem::take(tiles))));
+        }
+    }
+
     fn take_rows(&mut self, rows: &mut [Vec<u64>]) {
         if rows.iter().any(|rows| !rows.is_empty()) {
             self.host.0.send_now(Notice::Rows(pack(rows.iter_mut().map(std::mem::take), self.tables)));
         }
     }
+}
+
+pub(super) fn parcel_up(tiles: Vec<(TileId, Vec<u8>)>) -> Vec<(TileId, Parcel)> {
+    tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect()
 }
 
 pub(super) fn pack(rows: impl IntoIterator<Item = Vec<u64>>, tables: &[Table]) -> Vec<Blocks> {
@@ -230,8 +252,10 @@ pub(super) fn pack(rows: impl IntoIterator<Item = Vec<u64>>, tables: &[Table]) -
 impl Cargo for Notice {
     fn parcels(&mut self) -> Vec<&mut Parcel> {
         let (tiles, rows) = match self {
-            Self::Cut(WorkerCut { tiles, rows, .. }) => (&mut tiles[..], rows),
-            Self::Rows(rows) => (&mut [][..], rows),
+            Self::Cut(WorkerCut { tiles, rows, .. }) => (&mut tiles[..], &mut rows[..]),
+            Self::Rows(rows) => (&mut [][..], &mut rows[..]),
+            Self::Tiles(tiles) => (&mut tiles[..], &mut [][..]),
+            Self::TileEnd(_, bytes) => return vec![bytes],
             _ => return Vec::new(),
         };
         let states = tiles.iter_mut().map(|(_, state)| state);

@@ -24,7 +24,9 @@ use port::Port;
 pub use process::find_etcd;
 use room::PRIVATE_FOLDER;
 use tidewarp_credentials::Credentials;
+use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::etcd::client::{Endpoint, EtcdRegister, History};
@@ -180,6 +182,14 @@ impl Supervision {
         if !voter_set.awaited().is_empty() {
             return Error::Silent(self.names(voter_set.awaited())).to_string();
         }
+        if voter_set.is_being_handed_over() {
+            let living =
+                Vec::from_iter((0..self.settings.hosts.len()).filter(|it| !voter_set.dead.contains(it)));
+            return format!(
+                "etcd is changing its members, and needs all of these hosts: {}; if any is gone for good, declare it dead",
+                self.names(&living).join(", ")
+            );
+        }
         let without_etcd = self.names(&self.view.borrow().without_etcd).join(", ");
         if !without_etcd.is_empty() {
             return format!(
@@ -196,7 +206,7 @@ impl Supervision {
     }
 
     /// Takes the operator's word that these hosts are dead, forms a new etcd on the first of the
-    /// others, and returns once it answers. If the present one can do without them, it is replaced only by one that is better spread.
+    /// others, and returns once it answers. If the present one can do without them, its members change only if others are better spread.
     pub async fn declare_dead(&self, dead: &[usize]) -> Result<()> {
         if self.settings.me.is_some_and(|me| dead.contains(&me)) {
             return Err(Error::Settings("a host that was declared dead is the one answering".into()));
@@ -205,6 +215,9 @@ impl Supervision {
         let (voters, answers) = (self.voters(), self.register.read().await.is_ok());
         // Its silence may be only a stall, and a new etcd would cost the record.
         let has_quorum = answers || self.can_spare(dead);
+        if !has_quorum {
+            self.check_none_is_only_paused(voters.iter().filter(|it| dead.contains(it))).await?;
+        }
         let (_receipt, is_taken) = oneshot::channel();
         self.declarations
             .send(Declaration { dead: dead.to_vec(), has_quorum, _receipt })
@@ -217,6 +230,7 @@ impl Supervision {
             if answers && self.voters() == voters {
                 return Ok(());
             }
+            timeout(PATIENCE / 2, view.wait_for(|it| !it.voter_set.is_being_handed_over())).await.ok();
         }
         loop {
             let Err(error) = self.register.read().await else { return Ok(()) };
@@ -227,13 +241,25 @@ impl Supervision {
         }
     }
 
+    /// The system takes connections for an agent that is paused or hung, and its member may have a quorum again when it wakes.
+    async fn check_none_is_only_paused(&self, hosts: impl Iterator<Item = &HostId>) -> Result<()> {
+        let knock = |host: Host| async move {
+            let call = tokio::net::TcpStream::connect(host.supervisor_address());
+            // A proxy closes the connection if nothing is behind it.
+            let mut socket = timeout(KNOCK, call).await.ok()?.ok()?;
+            timeout(KNOCK, socket.read_u8()).await.is_err().then_some(host.name)
+        };
+        let knocks = JoinSet::from_iter(hosts.map(|&host| knock(self.settings.hosts[host].clone())));
+        knocks.join_all().await.into_iter().flatten().min().map_or(Ok(()), |name| Err(Error::Alive(name)))
+    }
+
     /// Whether the voters are settled, and most of them are left to run members.
     fn can_spare(&self, dead: &[HostId]) -> bool {
         let View { voter_set, without_etcd, .. } = &*self.view.borrow();
         let awaits_zones = voter_set.is_first() && self.settings.zone.is_some();
         let left =
             voter_set.voters().iter().filter(|host| !dead.contains(host) && !without_etcd.contains(host));
-        !awaits_zones && voter_set.awaited().is_empty() && left.count() >= voter_set.majority()
+        !awaits_zones && voter_set.is_settled() && left.count() >= voter_set.majority()
     }
 
     /// Those that a change of voters awaits, or else the voters that are off and were not declared dead.
