@@ -92,6 +92,22 @@ def test_a_removed_host_is_awaited_until_it_is_drained(site):
     assert list(cluster.start().states()) == [run]
 
 
+def test_a_retired_host_is_awaited_after_a_power_cut_since_it_may_have_come_back(site):
+    cluster, unknown = site.cluster([0, 1, 2]).start(), "/runs/00000000000000bb"
+    cluster.await_one_coordinator()
+    run = cluster.finished(1, end=SHORT, copies=3)
+    cluster.kill(2)
+    for _ in range(2):
+        until("it to be retired", lambda: cluster.run("retire", site.address(2), code=None).returncode == 0)
+        assert cluster.states() == {run: "finished"} and cluster.order(unknown, "GET") == 404
+        cluster.kill()
+        cluster.start(0, 1)
+        until("the two to be heard", lambda: not any(site.address(it) in awaited(cluster) for it in (0, 1)))
+        assert site.address(2) in awaited(cluster) and cluster.ask(unknown)[0] in (None, 503)
+    cluster.start(2)
+    assert cluster.states() == {run: "finished"} and cluster.order(unknown, "GET") == 404
+
+
 def test_hosts_with_none_of_a_clusters_disks_deny_no_run_even_once_they_have_their_own(site):
     old = site.cluster([0, 1]).start()
     first = old.finished(1, end=SHORT)

@@ -3,11 +3,8 @@
 use std::process::Output;
 
 use serde_json::Value;
-use tidewarp_catalog::files;
-use tidewarp_node::RealDisk;
 
 use crate::job::{Job, settings};
-use crate::moved_disks::{KEPT, OTHER, finish, status_of};
 use crate::rig::{Cluster, eventually};
 
 fn client(cluster: &Cluster, subcommand: &str, arguments: &[&str]) -> Output {
@@ -57,37 +54,4 @@ fn dead_machines_are_shown_and_awaited_until_one_command_retires_them_for_good()
     assert!(retired.status.success(), "{retired:?}");
     cut_the_power(&mut cluster);
     await_counts(&cluster, [3, 0, 0]);
-}
-
-/// A known issue: a new record awaits every listed host, whatever the disks say of it.
-#[test]
-#[should_panic(expected = "the retired host is awaited again")]
-fn a_listed_host_should_stay_dead_through_restarts_until_it_is_heard() {
-    let mut cluster = Cluster::start(3);
-    let host = cluster.api.addresses[2].clone();
-    // It gives those that are still awaited once the two have been heard.
-    let restart_two = |cluster: &mut Cluster| {
-        cluster.kill_together(cluster.running());
-        (0..2).for_each(|machine| cluster.boot(machine));
-        eventually("the two to be heard", || {
-            let awaited = cluster.api.json(0, "/cluster")?["awaited"].as_array()?.clone();
-            (awaited.iter().all(|it| *it == host) && status_of(cluster, KEPT) == 200).then_some(awaited)
-        })
-    };
-    cluster.kill(2);
-    finish(&cluster, KEPT);
-    eventually("it to be retired", || client(&cluster, "retire", &[&host]).status.success().then_some(()));
-    assert_eq!(status_of(&cluster, OTHER), 404);
-    for _ in 0..2 {
-        assert!(restart_two(&mut cluster).is_empty(), "the retired host is awaited again");
-        assert_eq!(status_of(&cluster, OTHER), 404);
-    }
-
-    cluster.boot(2);
-    for machine in 0..2 {
-        let catalog = || Some(files::read(&RealDisk::inside(cluster.data(machine))).ok()?.catalog);
-        let is_back = || catalog().filter(|it| it.guest(&host.as_str().into()).belongs());
-        eventually("a disk to note its return", is_back);
-    }
-    assert_eq!(restart_two(&mut cluster), [host.as_str()]);
 }

@@ -162,6 +162,45 @@ fn the_option_may_be_dropped_once_the_hosts_have_served_their_own_cluster() {
     }
 }
 
+/// Each start has one of three lists of hosts, and the id of one of those or none.
+#[test]
+fn a_disk_keeps_each_clusters_runs_through_changes_of_hosts_absences_and_erasures() {
+    let mut refusals = 0;
+    for seed in 0..40_u64 {
+        let mut state = seed << 32;
+        let mut draw = |choices: u64| {
+            state += 1;
+            tidewarp_model::hash::mix(state) % choices
+        };
+        let (mut data, mut last) = (tempfile::tempdir().unwrap(), None::<Line>);
+        let mut runs = std::collections::BTreeMap::<ClusterId, Vec<u64>>::new();
+        for run in 0..25 {
+            if draw(12) == 0 {
+                (data, last, runs) = (tempfile::tempdir().unwrap(), None, Default::default());
+            }
+            let line = line((1 + draw(3)) << 32, Some(ClusterId(draw(4) << 32)).filter(|it| it.0 > 0));
+            let is_dropped =
+                line.given.is_none() && last.is_some_and(|it| it.hash == line.hash && it.shift() != 0);
+            match Home::open(Arc::new(DataFolder(data.path().into())), line) {
+                Ok(own) => {
+                    assert!(!is_dropped, "seed {seed}: the hosts began another cluster unasked");
+                    let kept = runs.entry(line.cluster()).or_default();
+                    assert_eq!(runs_on(&own), *kept, "seed {seed}");
+                    keep_piece(&own, run);
+                    kept.push(run);
+                    last = Some(line);
+                }
+                Err(error) => {
+                    assert!(line.given.is_none() && last != Some(line), "seed {seed}: {error}");
+                    refusals += 1;
+                }
+            }
+            assert_eq!(SavedFolder::all_in(data.path()).unwrap().len(), runs.len(), "seed {seed}");
+        }
+    }
+    assert!(refusals > 0);
+}
+
 #[test]
 fn of_two_folders_with_the_id_the_home_is_neither_a_blank_one_nor_a_backup() {
     let (live, backup, blank): (&[u64], &[u64], &[u64]) = (&[1, 2], &[1], &[]);
