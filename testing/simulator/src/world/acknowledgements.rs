@@ -225,7 +225,6 @@ impl World<'_> {
             let has_spoken = is_known
                 || spoke_before
                 || record.guests.contains(&machine.address)
-                || std::env::var_os("X9").is_some()
                 || machine.unled_until.is_none_or(|then| self.now >= then + SETTLING);
             (is_known && machine.disk_changed_at <= born)
                 || (self.is_sound(machine) && can_know && has_spoken)
