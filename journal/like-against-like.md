@@ -39,3 +39,6 @@ went in during the 70 s before it was news again.
 | **It keeps the most delay that it has built up between two surveys** | That is what those who act on stale news would meet. It is 14 minutes at 2%, and 20 s at half the capacity |
 
 It is kept in vehicles, so it follows the capacity in force. The cost is that nobody uses the 2% that is left. A narrow link that is no surprise can still draw such crowds from a detour.
+
+That was measured later, with a crash on a main road of 2,400 an hour and everybody informed. A short cut that passes 36 an hour drew 90 drivers before its first news, and the day took 798 hours, for 687 with no short cut.
+One that passes 300 drew 95 each time that it had cleared, and the day took 722. Keeping the worst delay of every link would stop only the later crowds, so it was not built.

@@ -274,6 +274,8 @@ MISTAKES = [
     ("crashes.csv", r"\A", "Crash rates per 100 million VMT\n", "the title above the heading says"),
     ("costs.csv", r"(?s)\A.*", "project,item,year,capital,maintenance,life_years\n007,Deck,2029,6,,50\n007,Total,2029,6,,50\n", "delete this total"),
     ("costs.csv", r"(?s)\A.*", "project,level,year,capital,maintenance,life_years\n007,Low,2029,6,,50\n007,High,2029,9,,50\n", "one estimate"),
+    ("costs.csv", r"\Z", "007,2029,60,,\n007,2032,40,,\n007,2033,40,,\n", "spends 80 from 2032 to 2033"),
+    ("values.csv", r"\A", "Running costs in cents\n", "the title above the heading says `cents`"),
     ("costs.csv", "6000000", "NA", "capital is `NA`, which may mean that it is not known"),
     ("costs.csv", r"\Z", "007,2029,,,\n", "costs.csv:5: this row has neither capital nor maintenance"),
     ("costs.csv", r"\Z", "007,2029,,4000,\n", "no row gives the capital of `007`"),
@@ -320,6 +322,13 @@ def test_benefits_end_with_a_projects_life_unless_it_is_renewed(office):
         write_csv("costs.csv", "project,year,capital,maintenance,life_years", built + renewal)
         years = tidewarp.appraise("appraisal.toml", out=name).by_year().query("project == @BRIDGE").groupby("item").year
         assert [list(years.get_group(it)) for it in ["time", "maintenance"]] == [list(range(2030, last + 1))] * 2
+
+
+def test_maintenance_that_replaces_another_items_is_remarked_on(office):
+    for name, upkeep in [("parts", 1e4), ("repeated", 3e4)]:
+        write_csv("costs.csv", "project,year,capital,maintenance,life_years", [(BRIDGE, 2028, 6e6, 3e4, 50), (BRIDGE, 2029, 3e6, upkeep, 50)])
+        said = str(tidewarp.appraise("appraisal.toml", out=name).summary)
+        assert ("takes the place of that for 2028" in said) == (name == "parts")
 
 
 def test_a_road_that_others_have_built_may_be_resurfaced(office):

@@ -157,6 +157,7 @@ fn counts_may_be_of_a_class_a_period_or_a_screenline() {
             &[[600.0, 500.0], [800.0, 700.0], [1400.0, 1200.0]],
         ),
         ("link_id,weight,count\nnorth,100,500\nnorth,1,700\n", &[[600.0, 500.0], [600.0, 500.0]]),
+        ("link_id,weight,count\nnorth,100,500\nnorth,1,900\nnorth,1,901\n", &[[600.0, 500.0]; 3]),
     ] {
         rig.write("counts.csv", counts);
         fs::remove_dir_all(rig.path("fitted")).ok();

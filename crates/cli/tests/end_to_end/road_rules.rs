@@ -140,7 +140,7 @@ fn a_project_lifts_the_tolls_bans_and_closures_that_were_imported() {
     ] {
         let rig = fork(3000, 100);
         rig.write(&format!("files/{file}"), &text);
-        rig.import("");
+        rig.import("--vot 20");
         rig.assign("", "study");
         assert_near(&rig.judge(project)["vehicle_hours_saved"]["mean"], 100.0 * 72.0 / 3600.0, 0.05);
     }

@@ -164,5 +164,6 @@ fn a_links_load_is_that_of_its_fullest_lane_group() {
     );
     let load = rig.figure_of("main", "volume_over_capacity");
     let volume = rig.figure_of("main", "peak_hour_volume");
-    assert!(volume > 480.0 && (load - volume / 600.0).abs() < 0.01, "{load} {volume}");
+    // They take 5 minutes to the light, and the last green before 08:00 ends at 07:59. So that hour has 54 minutes' trips.
+    assert!((volume - 486.0).abs() <= 1.0 && (load - 0.81).abs() < 0.005, "{load} {volume}");
 }

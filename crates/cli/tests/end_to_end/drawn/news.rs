@@ -52,7 +52,7 @@ fn no_crowd_drives_into_a_narrowed_road_each_time_that_its_queue_has_cleared() {
     // The 40 who are caught leave every 50 s, which is 11 hours. The other 1,560 of those 40 minutes lose 40 s each, or 17 hours.
     // And 140 stand behind them at the fork for the three minutes until the last has looked, which is 7 more.
     let lost = travel_ms as f64 / 3.6e6 - usual;
-    assert!((30.0..40.0).contains(&lost), "{lost}");
+    assert!((lost - (11.0 + 17.0 + 7.0)).abs() < 4.0, "{lost}");
     // And the road is used again as soon as it is clear.
     assert!((1500..1680).contains(&diverted), "{diverted}");
 }
@@ -116,7 +116,7 @@ fn a_new_queue_at_an_arrow_sends_those_round_who_would_join_it() {
                 { from = ['B-X'], to = ['X-E'], start = 75, length = 4 }]";
     // The arrow passes 80 an hour of the 180, or a few less if it is ever idle.
     let [_, diverted] = day(&rig, "shortened", plan, "--informed 100%");
-    assert!((75..=115).contains(&diverted), "{diverted}");
+    assert!(diverted.abs_diff(180 - 80) <= 15, "{diverted}");
 }
 
 #[test]

@@ -152,6 +152,16 @@ impl Ledger {
                 "In {year} most of its capital with a life has outlived that. The rest is taken to keep it open, with no renewal."
             ));
         }
+        let builds = |year: Year| costs.iter().any(|it| it.year == year && it.capital > 0.0);
+        let mut changes = upkeep.iter().zip(upkeep.iter().skip(1));
+        if let Some(((earlier, _), (year, _))) =
+            changes.find(|&((_, &old), (&year, &new))| builds(year) && old != new && old != 0.0 && new != 0.0)
+        {
+            remarks.push(format!(
+                "The maintenance that is given for {year} takes the place of that for {earlier}. If it is only for what is \
+                 built then, write their sum."
+            ));
+        }
         let is_lone =
             |year: Year| year > opening_year && year < last_year && !upkeep.contains_key(&(year + 1));
         if let Some((year, _)) = upkeep.iter().find(|&(&year, &yearly)| yearly != 0.0 && is_lone(year)) {

@@ -16,6 +16,9 @@ const LAST_PAYMENTS: f64 = 0.25;
 /// A renewal may be paid for so long before the life that it follows has ended.
 const RENEWAL_YEARS: Year = 3;
 
+/// What is spent within so many years is taken for one piece of work.
+const WORK_YEARS: Year = 3;
+
 const UNKNOWN_FIX: &str = "write the capital, or 0 if there is none. If the project has not been costed, delete all its rows, \
                            and it gets benefits but no ratio";
 
@@ -119,7 +122,14 @@ fn check_built(name: &str, costs: &[Cost], opening_year: Year) -> Result<(), Inp
         return Ok(());
     }
     for rows in later.chunk_by(|one, next| one.year == next.year) {
-        let (year, capital) = (rows[0].year, rows.iter().map(|it| it.capital).sum::<f64>());
+        let year = rows[0].year;
+        let work =
+            Vec::from_iter(later.iter().filter(|it| (year + 1 - WORK_YEARS..=year).contains(&it.year)));
+        let capital = work.iter().map(|it| it.capital).sum::<f64>();
+        let when = match work.iter().find(|it| it.capital > 0.0 && it.year < year) {
+            Some(first) => format!("from {} to {year}", first.year),
+            None => format!("in {year}"),
+        };
         let most = if year == opening_year + 1 { LAST_PAYMENTS * built } else { built };
         let is_renewal =
             by_opening.iter().any(|it| it.years_left(year + RENEWAL_YEARS, opening_year) == Some(0.0));
@@ -127,7 +137,7 @@ fn check_built(name: &str, costs: &[Cost], opening_year: Year) -> Result<(), Inp
             return Err(rows[0].place.clone().error(
                 format!(
                     "`{name}` would have benefits from {opening_year}, before it is built: it has spent {built} by then, \
-                     and spends {capital} in {year}"
+                     and spends {capital} {when}"
                 ),
                 "appraise it apart, with its own opening_year. If this renews earlier capital, give that its life_years",
             ));

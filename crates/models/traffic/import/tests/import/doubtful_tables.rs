@@ -49,6 +49,7 @@ fn each_doubt_is_named_and_its_draft_gives_the_likely_trips() {
         ("o,d,class,trips\nA,D,Car,13\nA,D,Walk,5\nA,D,Bus,3\n", "the mode `Bus`", 13),
         ("o,d,class,trips\nA,D,Leicht,90\nA,D,Schwer,10\nA,D,Kfz,100\n", "`Kfz` equals", 100),
         ("o,d,stat,value\nA,D,Estimate,13\nA,D,Margin of error,4\n", "by the column `stat`", 13),
+        ("o,d,exit_time,entry_time\nA,D,07:13,07:03\nA,D,07:19,07:09\n", "by the column `entry_time`", 2),
         ("o,d,mode,is_driver,trips\nA,D,car,1,13\nA,D,car,0,4\n", "drivers and of their passengers", 13),
     ] {
         let said = with(demand).refusal(&[]);
@@ -280,16 +281,25 @@ fn many_cases_blank_subtotals_and_units_in_a_title_are_not_passed_over() {
     ] {
         assert!(with(table).refusal(&[]).contains(said), "{}", with(table).refusal(&[]));
     }
+    let running = "origin,destination,car_trips,cumulative_car_trips\nA,D,7,7\nA,B,5,12\n";
+    assert_eq!(with(running).import(&[]).summary.trips, 12);
     let numbered = String::from_iter((1..=48).map(|id| format!("A,D,{id},2\n")));
     assert_eq!(with(&format!("origin,destination,serial,trips\n{numbered}")).import(&[]).summary.trips, 96);
     let trucks = "trip_id,origin,destination,depart,Weight (tonnes)\n1,A,D,07:01,7.5\n2,A,D,07:09,18\n";
     assert_eq!(with(trucks).import(&[]).summary.trips, 2);
+    assert!(
+        with(&trucks.replace("Weight (tonnes)", "gross_up_factor")).refusal(&[]).contains("how many trips")
+    );
 }
 
 #[test]
 fn a_draft_gives_numbered_hours_their_periods() {
     let wide = ["7:00,8:00", "h7,h8", "trips_07,trips_08", "Cars 7am,Cars 8am", "Cars 7-8,Cars 8-9"];
-    let long = ["hour_ending,trips\nA,D,8,3\nA,D,9,5", "Time Ending,trips\nA,D,08:00,3\nA,D,09:00,5"];
+    let long = [
+        "hour_ending,trips\nA,D,8,3\nA,D,9,5",
+        "Time Ending,trips\nA,D,08:00,3\nA,D,09:00,5",
+        "time_bin,trips\nA,D,\"[7, 8)\",3\nA,D,\"[8, 9)\",5",
+    ];
     for table in wide.map(|it| format!("{it}\nA,D,3,5")).into_iter().chain(long.map(String::from)) {
         let files = crate::gmns::town().with("demand.csv", format!("origin,destination,{table}\n"));
         let said = files.refusal(&[]);
@@ -299,5 +309,18 @@ fn a_draft_gives_numbered_hours_their_periods() {
             [7, 7, 7, 8, 8, 8, 8, 8],
             "{said}"
         );
+    }
+}
+
+#[test]
+fn a_flow_by_the_hour_is_not_drafted_as_all_the_trips_of_two() {
+    for heading in ["vph", "car_vph", "trips_per_hour"] {
+        let [one, two] = ["08", "09"].map(|end| {
+            let files = with(&format!("o,d,period,{heading}\nA,D,07:00-{end}:00,10\n"));
+            let said = files.refusal(&[]);
+            files.with("demand.toml", said.split_once("\n\n").unwrap().1)
+        });
+        assert_eq!(one.import(&[]).summary.trips, 10);
+        assert!(two.refusal(&[]).contains("--demand-scale 2"), "{heading}");
     }
 }

@@ -26,7 +26,9 @@ pub struct Aim {
 pub fn settle(counts: &mut [Count], all: Classes) {
     let line = |count: &Count| count.screenline.clone().filter(|_| count.link_id.is_empty());
     let fitted = counts.iter().filter(|count| count.is_fitted());
-    let flows = Vec::from_iter(fitted.map(|count| Flow { count: count.clone(), modelled: 0.0 }));
+    // A day counts in the mean as far as it is trusted.
+    let by_trust = |count: &Count| Count { days: count.days * count.weight, ..count.clone() };
+    let flows = Vec::from_iter(fitted.map(|count| Flow { count: by_trust(count), modelled: 0.0 }));
     let mut means = BTreeMap::new();
     for of_road in grouped(&flows, |flow| (flow.count.subject().0, line(&flow.count))) {
         let classes = grouped(of_road, |flow| flow.count.subject().1);
@@ -45,7 +47,9 @@ pub fn settle(counts: &mut [Count], all: Classes) {
 fn without_odd_days(rows: Vec<&Flow>) -> impl Iterator<Item = &Flow> {
     grouped(rows, |flow| (flow.count.times().start, flow.count.times().end)).flat_map(|mut days| {
         days.sort_by(|one, other| one.count.vehicles.total_cmp(&other.count.vehicles));
-        let (middle, are_few) = (days[days.len() / 2].count.vehicles, days.len() < 3);
+        let trust = |days: &[&Flow]| days.iter().map(|day| day.count.days).sum::<f64>();
+        let middle = (1..days.len()).rfind(|&at| trust(&days[..at]) <= trust(&days[at..])).unwrap_or(0);
+        let (middle, are_few) = (days[middle].count.vehicles, days.len() < 3);
         let usual = middle / ODD_DAY - CHANCE..=middle * ODD_DAY + CHANCE;
         // Of two days, only one with no vehicles at all is known to be the wrong one.
         days.retain(|day| usual.contains(&day.count.vehicles) || (are_few && day.count.vehicles > 0.0));

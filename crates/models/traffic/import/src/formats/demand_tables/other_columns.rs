@@ -135,8 +135,20 @@ impl OtherColumns {
                 !rows.twins.is_empty() && *blank > 0.0 && (*blank - *filled).abs() <= 0.002 * *blank;
             values.extend(is_their_sum.then(|| (String::new(), *blank)));
         }
+        let heading_of = |other: &Other| table.heading(Some(other.at));
+        let may_depart = |other: &Other| {
+            other.gives_times(heading_of(other)).is_some_and(|it| it.role == Role::Key("depart".into()))
+        };
+        let departure = self
+            .columns
+            .iter()
+            .filter(|it| may_depart(it))
+            .min_by_key(|it| has_word(heading_of(it), "other dates"));
         for other in &self.columns {
-            let heading = table.heading(Some(other.at));
+            let heading = heading_of(other);
+            if !says.when && may_depart(other) && departure.is_some_and(|it| it.at != other.at) {
+                continue;
+            }
             let refuse = |what: &str, fix: &str| {
                 let problem = format!("by the column `{}`, the rows {what}", table.label(other.at));
                 Err(table
@@ -258,11 +270,21 @@ impl Other {
         let has_hours = heading.split('_').any(|word| names("hours").contains(&word))
             && !has_word(heading, "parts of the trips")
             && self.figures().is_some_and(|all| all.iter().all(is_an_hour));
+        let with_periods = |what, periods: Vec<String>| {
+            let role = |period| Role::Vehicles(Vehicles { period: Some(period), ..Vehicles::default() });
+            let left_out = self.values.keys().cloned().zip(periods.into_iter().map(role)).collect();
+            Some(Finding { what, role: Role::Ignored, left_out })
+        };
+        let is_of_hours =
+            has_word(heading, "hours") || heading.starts_with("time") || heading.starts_with("dep");
         let key = match () {
             () if self.values.len() < 2
                 || ["travel", "duration"].iter().any(|part| heading.contains(part)) =>
             {
                 return None;
+            }
+            () if is_of_hours && let Some(periods) = self.values.keys().map(|it| hours_cut(it)).collect() => {
+                return with_periods("are for different times", periods);
             }
             () if self.values.keys().any(is_a_span) => "period",
             () if has_hours || self.values.keys().any(is_a_moment) => "depart",
@@ -271,9 +293,7 @@ impl Other {
         if key == "depart" && heading.split('_').any(|word| ["ending", "end", "ended"].contains(&word)) {
             let periods =
                 hour_series::periods(&Vec::from_iter(self.values.keys().map(String::as_str)), true)?;
-            let role = |period| Role::Vehicles(Vehicles { period: Some(period), ..Vehicles::default() });
-            let left_out = self.values.keys().cloned().zip(periods.into_iter().map(role)).collect();
-            return Some(Finding { what: "are for the times that end then", role: Role::Ignored, left_out });
+            return with_periods("are for the times that end then", periods);
         }
         Some(Finding::of_key("are for different times", key))
     }
@@ -367,6 +387,15 @@ impl Other {
         let what = "of one pair of zones differ, and nothing says which of them to add up";
         Finding::leaving_out(what, Role::Ignored, self.values.keys().skip(1).filter(|_| tells_apart))
     }
+}
+
+/// The period of `[7, 8)` or `(7.0, 8.0]`, as pandas and R cut a column of hours.
+fn hours_cut(text: &str) -> Option<String> {
+    let (from, to) = text.strip_prefix(['[', '('])?.strip_suffix([']', ')'])?.split_once(',')?;
+    let [from, to] = [from, to].map(|hour| hour.trim().trim_end_matches(".0").parse::<u8>().ok());
+    from.zip(to)
+        .filter(|&(from, to)| from < to && to <= 28)
+        .map(|(from, to)| format!("{from:02}:00-{to:02}:00"))
 }
 
 fn has_word(heading: &str, list: &str) -> bool {

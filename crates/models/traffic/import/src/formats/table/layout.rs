@@ -35,12 +35,27 @@ impl Heading {
     pub fn new(label: &str) -> Self {
         let label = on_one_line(label);
         let lower = label.to_lowercase();
-        let (name, unit) = lower.split_once(['(', '[']).unwrap_or((&lower, ""));
+        let (name, unit) =
+            lower.split_once(['(', '[']).unwrap_or((&lower, if names_a_flow(&lower) { "/h" } else { "" }));
         let words = name.split(|c: char| !c.is_alphanumeric() && c != '+').filter(|word| !word.is_empty());
         let unit =
             StatedUnit::new(&unit[..unit.floor_char_boundary(LONGEST_UNIT)]).filter(|_| !is_a_plural(&lower));
         Self { label, name: Vec::from_iter(words).join("_"), unit, has_figures: false.into() }
     }
+}
+
+/// Such as `car_vph` or `trips_per_hour`.
+fn names_a_flow(heading: &str) -> bool {
+    matches!(
+        Vec::from_iter(heading.split([' ', '_']))[..],
+        [.., "vph"]
+            | [
+                ..,
+                "trips" | "vehicles" | "veh" | "cars" | "trucks" | "flow" | "volume",
+                "per",
+                "hour" | "hr"
+            ]
+    )
 }
 
 fn on_one_line(text: &str) -> String {

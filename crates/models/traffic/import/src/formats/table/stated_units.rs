@@ -234,10 +234,9 @@ impl Table {
 
     /// Such as `Weight (tonnes)`, which says nothing of how many trips a row stands for.
     pub fn is_a_mass(&self, column: usize) -> bool {
-        words_of(self.label(column))
-            .iter()
-            .chain(&words_of(self.remark(column)))
-            .any(|word| lists("masses", word))
+        let words = [words_of(self.label(column)), words_of(self.remark(column))].concat();
+        (self.remark(column) == "t" || words.iter().any(|word| lists("masses", word)))
+            && !words.iter().any(|word| ["factor", "expansion"].contains(&word.as_str()))
     }
 
     /// Whether its heading has words in brackets that are no unit.

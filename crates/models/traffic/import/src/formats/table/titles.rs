@@ -11,6 +11,8 @@ const IN_DIGITS: [&str; 7] = ["000s", "1000s", "00s", "100s", "x1000", "x100", "
 /// These are multiples beside a currency, and `m` is otherwise a length.
 const SHORT: [&str; 7] = ["k", "m", "mn", "mm", "mio", "b", "bn"];
 const CURRENCIES: [&str; 11] = ["$", "£", "€", "¥", "usd", "eur", "gbp", "cad", "aud", "nzd", "chf"];
+const NO_TRAFFIC: [&str; 9] =
+    ["km", "mi", "miles", "kilometres", "kilometers", "dollars", "euros", "pounds", "cents"];
 /// Columns with one of these in their names hold no amounts.
 const NO_AMOUNTS: [&str; 9] =
     ["year", "time", "depart", "hour", "start", "end", "weight", "rate", "occupancy"];
@@ -28,21 +30,42 @@ fn multiple_in(title: &str, is_headed: impl Fn(&str) -> bool) -> Option<String> 
         let (before, own, after) = (word(at.wrapping_sub(1)), word(at), word(at + 1));
         let is_a_unit = ["in", "per", "x"].contains(&before) || before.is_empty() && after.is_empty();
         let is_part_of_one = ["100", "10", "hundred"].contains(&before) && word(at.wrapping_sub(2)) == "per";
+        let is_in_a_sum = !own.ends_with('s')
+            && is_an_amount(before)
+            && text.match_indices(own).all(|(at, _)| text[..at].trim_end().ends_with(char::is_numeric));
         match () {
-            () if MULTIPLES.contains(&own) => {
-                is_part_of_one || before.parse::<f64>().is_err() && !is_headed(own)
-            }
+            () if MULTIPLES.contains(&own) => is_part_of_one || !is_in_a_sum && !is_headed(own),
             () if ["100", "1000", "100000"].contains(&own) => {
                 is_a_unit && before != "in" || own == "1000" && CURRENCIES.contains(&before)
             }
+            () if ["cents", "pence"].contains(&own) => before == "in" && !is_headed(own),
             () if SHORT.contains(&own) => {
                 CURRENCIES.contains(&before)
                     || CURRENCIES.contains(&after) && word(at + 2).parse::<f64>().is_err()
             }
-            () => IN_DIGITS.contains(&own) || own == "000" && before.parse::<f64>().is_err(),
+            () => IN_DIGITS.contains(&own) || own == "000" && !is_in_a_sum,
         }
     };
     (0..words.len()).find(multiplies).map(|at| words[at].clone())
+}
+
+/// A number that is neither a year nor the minutes of a whole hour.
+fn is_an_amount(word: &str) -> bool {
+    word.parse::<f64>().is_ok_and(|number| number > 0.0 && !(1950.0..2200.0).contains(&number))
+}
+
+/// `$18/hour` and `20 mi/h` say nothing of the traffic.
+fn gives_hourly_flows(title: &str) -> bool {
+    let title = format!("{} ", title.to_lowercase().replace([')', ']', ',', '.', ';'], " "));
+    let is_of_other_things = |word: &str| {
+        is_an_amount(word)
+            || CURRENCIES.iter().any(|it| word.trim_matches(char::is_numeric) == *it)
+            || NO_TRAFFIC.contains(&word.trim_start_matches(char::is_numeric))
+    };
+    let mut places = ["/h ", "/hr ", "/hour ", "per hour "].iter().flat_map(|unit| title.match_indices(unit));
+    title.contains("vph ")
+        || places
+            .any(|(at, _)| !title[..at].trim_end().rsplit([' ', '(']).next().is_some_and(is_of_other_things))
 }
 
 impl Table {
@@ -52,12 +75,12 @@ impl Table {
         let has_its_own = |at: usize| {
             headings[at].unit.as_ref().is_some_and(|unit| unit.has(|it| matches!(it, Term::Multiple(_))))
         };
-        let is_an_amount = |&at: &usize| {
+        let has_amounts = |&at: &usize| {
             headings[at].has_figures.get()
                 && !headings[at].name.split('_').any(|word| NO_AMOUNTS.iter().any(|it| word.starts_with(it)))
         };
         let are_stated =
-            (0..headings.len()).any(has_its_own) && (0..headings.len()).filter(is_an_amount).all(has_its_own);
+            (0..headings.len()).any(has_its_own) && (0..headings.len()).filter(has_amounts).all(has_its_own);
         match multiple_in(self.title(), |word| self.headings().any(|it| it.contains(word)))
             .filter(|_| !are_stated)
         {
@@ -70,14 +93,7 @@ impl Table {
 
     /// Whether the title says that the figures are for an hour, whatever their periods.
     pub fn is_titled_hourly(&self) -> bool {
-        let title = format!("{} ", self.title().to_lowercase().replace([')', ']', ',', '.'], " "));
-        ["/h ", "/hr ", "/hour ", "per hour ", "vph "].iter().any(|unit| {
-            title.match_indices(unit).any(|(at, _)| {
-                !["km", "miles", "kilometres", "kilometers"]
-                    .iter()
-                    .any(|it| title[..at].trim_end().ends_with(it))
-            })
-        })
+        gives_hourly_flows(self.title())
     }
 
     /// Whether the title gives them as the unit, which `PCU factors` does not, and the headings leave that to it.
@@ -106,7 +122,14 @@ impl Table {
 
 #[cfg(test)]
 mod tests {
-    use super::multiple_in;
+    use super::{gives_hourly_flows, multiple_in};
+
+    #[test]
+    fn a_flow_by_the_hour_is_told_from_a_price_and_from_a_speed() {
+        let flows = ["Flows (veh/h)", "Trips per hour, 2024", "Trips 2024 (per hour)", "AM, vph"];
+        let others = ["Value of time $18/hour", "Parking at $2.50 per hour", "20 mi/h zones", "At 30km/h"];
+        assert_eq!([flows, others].map(|titles| titles.map(gives_hourly_flows)), [[true; 4], [false; 4]]);
+    }
 
     #[test]
     fn a_multiple_is_told_from_a_sum_and_from_a_name() {
@@ -125,6 +148,11 @@ mod tests {
             "Trips ('000)",
             "Trips x 1,000",
             "Trips (1,000s)",
+            "Trips 2024 (thousands)",
+            "Trips 2024 thousand",
+            "Trips 2030 ('000)",
+            "Trips 07:00-08:15 (000)",
+            "Table 3. Thousand trips",
         ] {
             assert!(multiplies(title), "{title}");
         }
@@ -133,6 +161,7 @@ mod tests {
             "Counts in Thousand Oaks",
             "The $9 million bridge",
             "25,000 trips on the M 25",
+            "25 000 trips",
             "Option B $ 40",
             "Route 100, 2024",
         ] {
