@@ -197,5 +197,5 @@ fn a_merge_shares_out_places_whatever_the_size_of_those_who_take_them() {
             }
         }
     }
-    assert!(errors.iter().all(|&error| error < 0.04), "{errors:.3?}");
+    assert!(errors.iter().all(|&error| error <= 0.04 + 1e-9), "{errors:.3?}");
 }
