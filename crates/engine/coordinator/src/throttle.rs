@@ -13,9 +13,6 @@ const TOO_MUCH_WASTE_PERCENT: u64 = 50;
 const LITTLE_WASTE_PERCENT: u64 = 25;
 /// Fewer undone events than this are no sign of anything.
 const LEAST_EVIDENCE: u64 = 32;
-/// Work from before a cut goes on being undone after it. Until GVT has passed that work the reach is cut no more than this
-/// many times over, or GVT would crawl through it tick by tick.
-const GREATEST_CUT: Time = 8;
 
 #[derive(Clone, Copy)]
 enum State {
@@ -27,7 +24,6 @@ enum State {
 
 pub struct Throttle {
     state: State,
-    typical_delay: Time,
     /// The events that have been executed and undone since the last verdict.
     evidence: [u64; 2],
 }
@@ -40,7 +36,7 @@ impl Throttle {
         } else {
             State::Off
         };
-        Self { state, typical_delay: spec.typical_delay, evidence: [0; 2] }
+        Self { state, evidence: [0; 2] }
     }
 
     pub fn limit(&self, pace: Pace) -> Pace {
@@ -49,7 +45,7 @@ impl Throttle {
         Pace { step, window: (reach / step).min(pace.window.into()) as u32, ..pace }
     }
 
-    /// Takes the counts of a round, how far GVT advanced in it, and how far past GVT any worker has run.
+    /// Takes the counts of a round that this pace answers for, how far GVT advanced in it, and how far past GVT any worker has run.
     /// Only work that commits shows that the reach is safe, however many rounds go by with little undone.
     pub fn observe(&mut self, executed: u64, undone: u64, span: Time, ahead: Time) {
         let [executed, undone] =
@@ -59,8 +55,7 @@ impl Throttle {
         self.state = match self.state {
             State::Off => State::Off,
             State::Starting(reach) | State::Steady(reach) if exceeds(TOO_MUCH_WASTE_PERCENT) => {
-                let least = (ahead.min(self.typical_delay) / GREATEST_CUT).clamp(1, reach);
-                State::Steady((reach.min(ahead) / 2).max(least))
+                State::Steady((reach.min(ahead) / 2).max(1))
             }
             state if span == 0 => {
                 self.evidence = [executed, undone];
@@ -81,7 +76,7 @@ mod tests {
     fn the_pace_is_cut_while_most_work_is_undone_and_then_comes_back() {
         let (given, mut throttle) = (
             Pace { step: 1000, window: 8, slack: 0 },
-            Throttle { state: State::Starting(100), typical_delay: 100, evidence: [0; 2] },
+            Throttle { state: State::Starting(100), evidence: [0; 2] },
         );
         assert_eq!(throttle.limit(given), Pace { step: 100, window: 1, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 100, 1, 8000));
@@ -89,8 +84,6 @@ mod tests {
         throttle.observe(1000, 600, 1, 8000);
         assert_eq!(throttle.limit(given), Pace { step: 1000, window: 4, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 600, 1, 8000));
-        assert_eq!(throttle.limit(given), Pace { step: 12, window: 1, slack: 0 });
-        (0..100).for_each(|_| throttle.observe(1000, 600, 1, throttle.limit(given).step));
         assert_eq!(throttle.limit(given), Pace { step: 1, window: 1, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 100, 1, 1));
         assert_eq!(throttle.limit(given), given);

@@ -9,6 +9,7 @@ use tidewarp_messages::Report;
 use tidewarp_model::{Time, WorkerId};
 
 use super::WorkerOutput;
+use super::shares::{Shares, Terms};
 
 /// After this many flushes with no events for it, a neighbour is told not to wait for this worker any more.
 const QUIET_FLUSHES: u32 = 16;
@@ -33,6 +34,7 @@ pub struct Frame<'a> {
     pub clock: Time,
     /// By the coordinator's clock.
     pub sent_us: u64,
+    pub terms: Terms,
     #[serde(serialize_with = "as_bytes")]
     pub events: &'a [u8],
     #[serde(borrow, serialize_with = "as_list_of_bytes")]
@@ -85,12 +87,13 @@ pub struct FrameLedger {
     early_tiles: bool,
     /// For the frames that are sent next.
     pub now_us: u64,
+    pub shares: Shares,
     /// Frames that have overtaken others, by sender and sequence. Until they are accepted, they count as in flight.
     waiting: BTreeMap<(WorkerId, u64), Vec<u8>>,
 }
 
 impl FrameLedger {
-    pub fn new(epoch: u32, pacing: Pacing, workers: usize) -> Self {
+    pub fn new(epoch: u32, pacing: Pacing, workers: usize, share_bytes: usize) -> Self {
         Self {
             epoch,
             pacing,
@@ -100,6 +103,7 @@ impl FrameLedger {
             account: Report::empty(1),
             early_tiles: false,
             now_us: 0,
+            shares: Shares::new(share_bytes, workers),
             waiting: BTreeMap::new(),
         }
     }
@@ -115,10 +119,6 @@ impl FrameLedger {
 
     pub fn take_early_tiles(&mut self) -> bool {
         std::mem::take(&mut self.early_tiles)
-    }
-
-    pub fn neighbours(&self) -> &[WorkerId] {
-        &self.heard
     }
 
     pub fn slowest_neighbour(&self) -> Option<WorkerId> {
@@ -194,6 +194,14 @@ impl FrameLedger {
         }
     }
 
+    pub fn send_terms(
+        &mut self,
+        to: impl IntoIterator<Item = WorkerId>,
+        outputs: &mut VecDeque<WorkerOutput>,
+    ) {
+        outputs.extend(to.into_iter().map(|to| self.frame(to, None, &[], Vec::new(), false)));
+    }
+
     pub fn ship(&mut self, mut tiles: Vec<Released>, outputs: &mut VecDeque<WorkerOutput>) {
         tiles.sort_by_key(|tile| tile.to);
         let mut tiles = tiles.iter().peekable();
@@ -231,6 +239,7 @@ impl FrameLedger {
             colour,
             clock: channel.clock_told,
             sent_us: self.now_us,
+            terms: self.shares.terms_for(to),
             events,
             tiles,
         };

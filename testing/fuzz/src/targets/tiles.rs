@@ -51,7 +51,16 @@ fn samples() -> Samples {
 pub fn frames() -> Vec<Vec<u8>> {
     let Samples { events, live, .. } = samples();
     let frame = |events, tiles| {
-        encode(&Frame { epoch: 0, sequence: 0, colour: 1, clock: 9, sent_us: 0, events, tiles })
+        encode(&Frame {
+            epoch: 0,
+            sequence: 0,
+            colour: 1,
+            clock: 9,
+            sent_us: 0,
+            terms: Default::default(),
+            events,
+            tiles,
+        })
     };
     vec![frame(&events, Vec::new()), frame(&[], vec![&live[0]]), frame(&events, vec![&live[1], &live[2]])]
 }

@@ -5,6 +5,7 @@ mod blackouts;
 mod blame;
 mod cases;
 mod churn;
+mod collapse;
 mod copies;
 mod costs;
 mod distances;
