@@ -60,6 +60,7 @@ pub fn frames() -> Vec<Vec<u8>> {
             terms: Default::default(),
             events,
             tiles,
+            fragment: &[],
         })
     };
     vec![frame(&events, Vec::new()), frame(&[], vec![&live[0]]), frame(&events, vec![&live[1], &live[2]])]
