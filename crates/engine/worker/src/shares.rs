@@ -13,10 +13,11 @@ use tidewarp_model::WorkerId;
 /// Of a receiver's budget: all the other workers' single shares together, and the pool.
 pub const SHARES_PERCENT: usize = 10;
 const POOL_PERCENT: usize = 15;
-/// A sender asks for this many times what it is using.
+/// A sender asks for this many times what it is using, and for a few shares more, since light traffic comes in bursts.
 const MARGIN: usize = 4;
+const SPARE_SHARES: usize = 8;
 /// It asks for less once it has used under half of that for this many rounds.
-const QUIET_ROUNDS: u32 = 16;
+const QUIET_ROUNDS: u32 = 64;
 
 /// What every frame says of the further shares that its sender wants in its receiver, and of those that it gives that one.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -110,7 +111,7 @@ impl Shares {
 
 /// Beyond the one that it has anyway.
 fn shares_for(used: usize, share: usize) -> u32 {
-    if 2 * used > share { (MARGIN * used / share).try_into().unwrap_or(u32::MAX) } else { 0 }
+    if 2 * used > share { (MARGIN * used / share + SPARE_SHARES).try_into().unwrap_or(u32::MAX) } else { 0 }
 }
 
 /// The most that anyone can be granted, if all who ask for less have all that they ask.

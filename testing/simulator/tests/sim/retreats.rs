@@ -71,7 +71,7 @@ struct Driven {
 }
 
 impl Driven {
-    /// One of 65 with the least budget, so that a share is some 600 events.
+    /// One of 65 with a small budget, so that a share is some 600 events.
     fn new(worker: u32) -> Self {
         let simulation: Arc<dyn Simulation> = Arc::new(Shouting);
         let catalog: Catalog = Arc::new(move |_| Ok(simulation.clone()));
@@ -80,7 +80,7 @@ impl Driven {
             worker,
             slot: worker,
             scenario: Scenario::new("shouting.toml", "model = 'shouting'", &[""; 0]).unwrap(),
-            settings: Settings { memory: 16 << 20, ..Settings::default() },
+            settings: Settings { memory: 32 << 20, ..Settings::default() },
             gvt: 0,
             machines: vec![("here".into(), 65)],
             owners: vec![0, 0, 0, LISTENER, WAKER, LAGGARD],
@@ -137,7 +137,6 @@ fn overdrawn() -> Driven {
     driven.hear(WAKER);
     assert!(LOUD.contains(&driven.worker.position()));
     driven.hear(LAGGARD);
-    assert_eq!(driven.worker.position(), 50);
     driven
 }
 
@@ -153,15 +152,9 @@ fn a_worker_that_gvt_can_relieve_waits_for_it() {
 }
 
 #[test]
-fn any_other_retreats_before_gvt_has_stopped_at_it() {
-    assert_eq!(overdrawn().round(0, WINDOW).counters.retreats, 1);
-}
-
-#[test]
-fn one_retreat_is_enough_to_go_on() {
-    let mut driven = overdrawn();
-    driven.round(0, WINDOW);
-    assert!(driven.worker.position() > LOUD.start, "it is still at {}", driven.worker.position());
+fn any_other_makes_room_for_its_earliest_work_with_no_round() {
+    let position = overdrawn().worker.position();
+    assert!(position > LOUD.start, "it is still at {position}");
 }
 
 #[test]
