@@ -9,22 +9,21 @@ use tidewarp_balance::Move;
 use tidewarp_messages::{Broadcast, Message, Poll, ToAgent};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Context, LpId, Model, ModelSpec, Scenario, ScenarioError, Time};
-use tidewarp_simulator::{Aim, Fault, Hop, Mark, Plan, PlannedFault, Script, Subject};
+use tidewarp_simulator::{Fault, Hop, Mark, Plan, PlannedFault, Script, Subject};
 use tidewarp_worker::Frame;
 
 use crate::wire::{finish, quiet_plan};
 
-fn knob(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-
+const WORKERS: u32 = 200;
 const TILES_EACH: u32 = 4;
 const LPS_EACH: u32 = 8 * TILES_EACH;
+const LPS: u32 = WORKERS * LPS_EACH;
+const CALL: Duration = Duration::from_micros(100);
 const DELAY: Time = 100_000;
-const END: Time = 300 * DELAY;
+const END: Time = 200 * DELAY;
 /// When things happen to the run, and from when on it must have got over them.
-const TROUBLE: Range<Time> = 60 * DELAY..80 * DELAY;
-const AFTERWARDS: Time = 100 * DELAY;
+const TROUBLE: Range<Time> = 30 * DELAY..50 * DELAY;
+const AFTERWARDS: Time = 70 * DELAY;
 const STORM: Range<Time> = TROUBLE.start..TROUBLE.start + DELAY / 100;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,7 +31,7 @@ enum Weather {
     Calm,
     /// Every tile goes to a distant worker, in waves.
     Moves,
-    /// An agent is killed.
+    /// A worker is killed.
     Recovery,
     /// One worker's frames are held up for a second, while the others fill their memory.
     Laggard,
@@ -44,7 +43,6 @@ enum Weather {
 
 /// Each LP has a token. Most hops stay with their worker, many go to the next, and some to any of two dozen.
 struct Ring {
-    lps: u32,
     has_storm: bool,
     has_hub: bool,
 }
@@ -60,12 +58,12 @@ impl Model for Ring {
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
         scenario.read(|root| {
             let get = |key: &str| root.get(key).integer(0..=u32::MAX);
-            Ok(Self { lps: get("lps")?, has_storm: get("storm")? > 0, has_hub: get("hub")? > 0 })
+            Ok(Self { has_storm: get("storm")? > 0, has_hub: get("hub")? > 0 })
         })
     }
 
     fn spec(&self) -> ModelSpec {
-        ModelSpec { tile_bits: 3, ..ModelSpec::new(self.lps, 0..END, DELAY) }
+        ModelSpec { tile_bits: 3, ..ModelSpec::new(LPS, 0..END, DELAY) }
     }
 
     fn start(&self, lp: &mut Context<Self>) {
@@ -83,7 +81,7 @@ impl Model for Ring {
             1..4 => LPS_EACH,
             _ => 0,
         };
-        let to = (lp.id() + self.lps - span + (draw >> 32) as LpId % (2 * span + 1)) % self.lps;
+        let to = (lp.id() + LPS - span + (draw >> 32) as LpId % (2 * span + 1)) % LPS;
         let mut delay = DELAY / 2 + mix(draw) % DELAY;
         if self.has_storm && STORM.contains(&now) {
             delay /= 4000;
@@ -103,12 +101,9 @@ fn token(seed: u64) -> [u64; 256] {
 
 struct Watcher {
     weather: Weather,
-    workers: u32,
     now: Duration,
-    /// When GVT was first at or past the start of the trouble, and so on, with the number of rounds until then.
-    passed: Vec<(Duration, u64)>,
-    rounds: u64,
-    last_round: u64,
+    /// When GVT first came to the trouble, to the time afterwards, and to the end.
+    passed: Vec<Duration>,
     waves: u32,
 }
 
@@ -121,23 +116,8 @@ impl Script for Watcher {
         let Message::ToAgent { body: ToAgent::Broadcast(Broadcast::Poll(poll)), .. } = message else {
             return;
         };
-        if std::mem::replace(&mut self.last_round, poll.round) != poll.round {
-            self.rounds += 1;
-            if knob("TRACE", 0) > 0 {
-                println!(
-                    "{:.3?} gvt {:.3} {:?} {:?}",
-                    self.now,
-                    poll.gvt as f64 / DELAY as f64,
-                    poll.pace,
-                    poll.cut
-                );
-            }
-        }
-        while [TROUBLE.start / 2, TROUBLE.start, AFTERWARDS, END]
-            .get(self.passed.len())
-            .is_some_and(|&it| poll.gvt >= it)
-        {
-            self.passed.push((self.now, self.rounds));
+        while [TROUBLE.start, AFTERWARDS, END].get(self.passed.len()).is_some_and(|&it| poll.gvt >= it) {
+            self.passed.push(self.now);
         }
     }
 
@@ -151,18 +131,13 @@ impl Script for Watcher {
         }
         let wave = self.waves;
         self.waves += 1;
-        let shift = |worker| Move { tile: worker * TILES_EACH + wave, to: (worker * 37 + 5) % self.workers };
-        (0..self.workers).map(shift).collect()
+        let shift = |worker| Move { tile: worker * TILES_EACH + wave, to: (worker + WORKERS / 2) % WORKERS };
+        (0..WORKERS).map(shift).collect()
     }
 
     fn admits(&mut self, hop: Hop, _: &Frame) -> bool {
-        let is_lagging =
-            self.passed.get(1).is_some_and(|&(then, _)| self.now < then + Duration::from_secs(1));
+        let is_lagging = self.passed.first().is_some_and(|&then| self.now < then + Duration::from_secs(1));
         !(self.weather == Weather::Laggard && hop.from == 0 && is_lagging)
-    }
-
-    fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
-        Aim { victim: coordinator.map(|it| it ^ 1), length: Duration::from_millis(100), ..drawn }
     }
 
     fn slowness(&self, _drawn: u32) -> u32 {
@@ -170,80 +145,82 @@ impl Script for Watcher {
     }
 
     fn time_for_a_call(&self) -> Duration {
-        Duration::from_micros(knob("CALL", 100))
+        CALL
     }
 }
 
 /// The seconds that the trouble takes, up to when it must have been got over, and those of the rest of the run.
 fn seconds(weather: Weather, memory: u64) -> [f64; 2] {
-    let workers = knob("W", 200) as u32;
     let (storm, hub) = (u8::from(weather == Weather::Storm), u8::from(weather == Weather::Hub));
-    let subject = Subject::of::<Ring>(&format!("lps = {}\nstorm = {storm}\nhub = {hub}", workers * LPS_EACH));
-    let mut plan = Plan { subject, ..quiet_plan(knob("SEED", 1)) };
+    let mut plan =
+        Plan { subject: Subject::of::<Ring>(&format!("storm = {storm}\nhub = {hub}")), ..quiet_plan(1) };
     (plan.settings.step, plan.settings.memory) = (None, memory);
-    plan.settings.checkpoint_interval = Some(Duration::from_secs(1));
-    (plan.cluster.machines, plan.cluster.cores) = (workers as usize / 4, 4);
-    (plan.cluster.latency, plan.cluster.work_time) =
-        (Duration::from_micros(knob("LAT", 1000)), Duration::from_micros(5));
+    plan.settings.checkpoint_interval = Some(Duration::from_millis(500));
+    (plan.cluster.machines, plan.cluster.cores) = (WORKERS as usize / 4, 4);
+    (plan.cluster.latency, plan.cluster.work_time) = (Duration::from_millis(1), Duration::from_micros(5));
     if weather == Weather::Recovery {
-        let (after, delay) = (Some(Mark::Cut), Duration::from_millis(100));
+        let (after, delay) = (Some(Mark::Published), Duration::from_millis(300));
         plan.faults =
-            vec![PlannedFault { after, delay, fault: Fault::KilledAgent, may_follow_finish: false }];
+            vec![PlannedFault { after, delay, fault: Fault::KilledWorker, may_follow_finish: false }];
     }
-    let (now, passed) = Default::default();
-    let mut watcher = Watcher { weather, workers, now, passed, rounds: 0, last_round: 0, waves: 0 };
-    let began = std::time::Instant::now();
+    let mut watcher = Watcher { weather, now: Duration::ZERO, passed: Vec::new(), waves: 0 };
     let story = finish(plan, &mut watcher);
-    let [_, trouble, afterwards, end] = watcher.passed[..] else { panic!("GVT never came to the end") };
-    let spans = [(trouble, afterwards), (afterwards, end)];
-    let seconds = spans.map(|(from, to)| (to.0 - from.0).as_secs_f64());
-    let retreats = story.marks.get(&Mark::Retreat).unwrap_or(&0);
-    println!(
-        "{weather:?} in {} MiB: {seconds:.2?} s, {:?} rounds, {retreats} retreats; {:?} rollbacks {:?} epochs {} steps {:.1?}",
-        memory >> 20,
-        spans.map(|(from, to)| to.1 - from.1),
-        story.marks.get(&Mark::Rollback),
-        story.marks.get(&Mark::Enrolment),
-        story.steps,
-        began.elapsed()
-    );
+    assert_eq!(story.marks[&Mark::Enrolment], 1 + u64::from(weather == Weather::Recovery));
+    assert_eq!(story.marks.contains_key(&Mark::Migration), weather == Weather::Moves);
+    let [trouble, afterwards, end] = watcher.passed[..] else { panic!("GVT never came to the end") };
+    let seconds = [afterwards - trouble, end - afterwards].map(|it| it.as_secs_f64());
+    println!("{weather:?} in {} MiB: {seconds:.2?} s", memory >> 20);
     seconds
 }
 
-macro_rules! t { ($($n:ident $w:ident $m:expr;)*) => { $(#[test] fn $n() { seconds(Weather::$w, knob("MEM", $m) << 20); })* } }
-t! { roomy Calm 512; calm Calm 16; moves Moves 16; recovery Recovery 16; laggard Laggard 16; storm Storm 16; hub Hub 16; }
+/// What `seconds` would give if the workers never waited, and each event took one call.
+fn least_seconds() -> [f64; 2] {
+    [AFTERWARDS - TROUBLE.start, END - AFTERWARDS]
+        .map(|span| (CALL * LPS_EACH * (span / DELAY) as u32).as_secs_f64())
+}
+
+/// With all the memory that it could want, a calm run takes a little over twice the least time. With the least budget, the rest of
+/// the run may take three and a half times, whatever the trouble was. `most` is that limit for the trouble itself.
+fn gets_over(weather: Weather, most: f64) {
+    let (took, least) = (seconds(weather, 16 << 20), least_seconds());
+    assert!(took[1] < 3.5 * least[1], "the pace has collapsed: {took:.2?} s against at least {least:.2?}");
+    assert!(
+        took[0] < most * least[0],
+        "the trouble made it crawl: {took:.2?} s against at least {least:.2?}"
+    );
+}
 
 #[test]
-fn churn() {
-    struct Slow;
-    impl Script for Slow {
-        fn slowness(&self, _: u32) -> u32 {
-            1
-        }
-        fn time_for_a_call(&self) -> Duration {
-            Duration::from_micros(knob("CALL", 5000))
-        }
-    }
-    for (churn, pacing) in [(0.0, 0), (0.5, 0), (1.0, 0), (0.0, 1), (1.0, 1)] {
-        let mut plan = quiet_plan(knob("SEED", 1));
-        plan.subject = Subject::of::<tidewarp_phold::Phold>(&format!(
-            "seed = 1\nphold = {{ lps = {}, start_events = 2, remote_ppm = 500_000, lookahead = 1, mean_delay = 1000, end = 60_000 }}",
-            knob("LPS", 20)
-        ));
-        (plan.settings.churn, plan.settings.churn_interval) = (churn, Duration::from_millis(knob("CI", 10)));
-        plan.settings.step = Some(knob("STEP", 1_000_000));
-        if pacing > 0 {
-            plan.settings.pacing = tidewarp_checkpoint::Pacing::Off;
-            plan.settings.step = None;
-        }
-        let story = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| finish(plan, &mut Slow)));
-        println!(
-            "churn {churn} off {pacing}: {:?}",
-            story.ok().map(|it| (
-                it.finished_at,
-                it.marks.get(&Mark::Migration).copied(),
-                it.marks.get(&Mark::Rollback).copied()
-            ))
-        );
-    }
+fn the_least_budget_costs_a_calm_run_little() {
+    gets_over(Weather::Calm, 4.0);
+}
+
+#[test]
+fn a_run_gets_over_a_move_of_all_its_tiles() {
+    gets_over(Weather::Moves, 8.0);
+}
+
+#[test]
+fn a_run_gets_over_a_recovery() {
+    gets_over(Weather::Recovery, 12.0);
+}
+
+#[test]
+fn a_run_gets_over_a_laggard() {
+    gets_over(Weather::Laggard, 12.0);
+}
+
+#[test]
+fn a_run_gets_over_a_storm_of_short_delays() {
+    gets_over(Weather::Storm, 12.0);
+}
+
+#[test]
+fn a_run_gets_over_a_hub() {
+    gets_over(Weather::Hub, 35.0);
+}
+
+#[test]
+fn roomy() {
+    seconds(Weather::Calm, 512 << 20);
 }
