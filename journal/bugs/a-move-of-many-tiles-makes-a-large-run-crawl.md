@@ -39,5 +39,6 @@ On a hundred machines the large city then finished twice, in 98 and 120 s. The o
 
 **The cost.** About 15% more events were undone under heavy churn. A report has one more number.
 
-**What is left.** The crawl is much shorter, but a move still costs dozens of rounds. Old neighbours keep a worker's sixteen places for sixteen steps after a move, so the new ones get only a stranger's share.
-A worker that is a little over its own room, and not its share, still waits until GVT stops at it. A night of 600 agents with faults waited for GVT for half of its time.
+**What was left.** A move still cost dozens of rounds. Old neighbours kept a worker's sixteen places, so the new ones got only a stranger's share, and a worker that was a little over its room waited until GVT stopped at it.
+
+**The second fix** replaced the weights, the reach and the second and fourth rules with [one invariant](../first-claim.md). Its tests are in `testing/simulator/tests/sim/collapse.rs` and `retreats.rs`, which replace some of those named above.

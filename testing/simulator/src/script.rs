@@ -1,10 +1,11 @@
 //! A test's hand on the faults and on the wires between workers, for cases that are too exact to leave to chance.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use tidewarp_balance::Move;
 use tidewarp_messages::{Message, Poll};
-use tidewarp_model::WorkerId;
+use tidewarp_model::{Time, WorkerId};
 use tidewarp_worker::Frame;
 
 use crate::Mark;
@@ -72,6 +73,11 @@ pub trait Script {
         Duration::ZERO
     }
 
+    /// The GVT at which runs are held now, as tests of real processes hold them.
+    fn hold(&self) -> Option<Time> {
+        None
+    }
+
     /// Every agent's own `--memory`.
     fn agent_budget(&self) -> u64 {
         512 << 20
@@ -94,6 +100,11 @@ pub trait Script {
     fn has_tampered(&self) -> bool {
         false
     }
+}
+
+thread_local! {
+    /// What the script last gave. An agent reads its hold through a plain function.
+    pub(crate) static HOLD: Cell<Option<Time>> = const { Cell::new(None) };
 }
 
 pub struct Unscripted;

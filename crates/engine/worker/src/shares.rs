@@ -13,16 +13,18 @@ use tidewarp_model::WorkerId;
 /// Of a receiver's budget: all the other workers' single shares together, and the pool.
 pub const SHARES_PERCENT: usize = 10;
 const POOL_PERCENT: usize = 15;
-/// A sender asks for this many times what it is using, and for a few shares more, since light traffic comes in bursts.
+/// A sender asks for this many times what it is using.
 const MARGIN: usize = 4;
-const SPARE_SHARES: usize = 8;
-/// It asks for less once it has used under half of that for this many rounds.
-const QUIET_ROUNDS: u32 = 64;
+/// It asks for less once it has used no more than half of that for this many rounds, and stops asking after so many such spans.
+const QUIET_ROUNDS: u32 = 6;
+const QUIET_SPANS: u32 = 12;
+/// Light traffic comes in bursts. So all who are asking get up to this many more, out of what nobody needs.
+const SPARE_SHARES: u32 = 8;
 
-/// What every frame says of the further shares that its sender wants in its receiver, and of those that it gives that one.
+/// What every frame says of the further shares that its sender needs in its receiver, and of those that it gives that one.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
-    pub asked: u32,
+    pub asked: Option<u32>,
     pub granted: u32,
 }
 
@@ -32,8 +34,8 @@ pub struct Shares {
     pool: u32,
     /// By receiver.
     requests: BTreeMap<WorkerId, Request>,
-    /// By sender: what it asks of this worker, and has been granted.
-    grants: BTreeMap<WorkerId, Terms>,
+    /// By sender.
+    grants: BTreeMap<WorkerId, Grant>,
 }
 
 #[derive(Default)]
@@ -42,6 +44,13 @@ struct Request {
     /// The most bytes that have been in use for so many rounds.
     peak: usize,
     rounds: u32,
+    quiet_spans: u32,
+}
+
+#[derive(Default)]
+struct Grant {
+    asked: u32,
+    granted: u32,
 }
 
 impl Shares {
@@ -51,7 +60,7 @@ impl Shares {
     }
 
     pub fn terms_for(&self, to: WorkerId) -> Terms {
-        let asked = self.requests.get(&to).map_or(0, |it| it.shares);
+        let asked = self.requests.get(&to).map(|it| it.shares);
         Terms { asked, granted: self.grants.get(&to).map_or(0, |it| it.granted) }
     }
 
@@ -70,11 +79,11 @@ impl Shares {
     /// Takes the terms of a frame.
     pub fn hear(&mut self, from: WorkerId, terms: Terms, kernel: &mut dyn Kernel) {
         match terms.asked {
-            0 => _ = self.grants.remove(&from),
-            asked => self.grants.entry(from).or_default().asked = asked,
+            None => _ = self.grants.remove(&from),
+            Some(asked) => self.grants.entry(from).or_default().asked = asked,
         }
-        if let Some(request) = self.requests.get(&from) {
-            kernel.set_shares(from, 1 + terms.granted.min(request.shares) as usize);
+        if self.requests.contains_key(&from) {
+            kernel.set_shares(from, 1 + terms.granted as usize);
         }
     }
 
@@ -85,21 +94,27 @@ impl Shares {
             (request.peak, request.rounds) = (request.peak.max(kernel.sent_to(to)), request.rounds + 1);
             if request.rounds == QUIET_ROUNDS {
                 let needed = shares_for(std::mem::take(&mut request.peak), self.bytes);
-                if needed <= request.shares / 2 {
+                if needed < request.shares.div_ceil(2) {
                     request.shares = needed;
                     news.insert(to);
                 }
-                request.rounds = 0;
+                (request.rounds, request.quiet_spans) =
+                    (0, if needed == 0 { request.quiet_spans + 1 } else { 0 });
             }
-            if request.shares == 0 {
+            let is_over = request.quiet_spans == QUIET_SPANS;
+            if is_over {
                 kernel.set_shares(to, 1);
+                news.insert(to);
             }
-            request.shares > 0
+            !is_over
         });
         let most = fair_limit(self.grants.values().map(|it| it.asked).collect(), self.pool);
-        for (&from, Terms { asked, granted }) in &mut self.grants {
+        let unneeded = self.pool - self.grants.values().map(|it| it.asked.min(most)).sum::<u32>();
+        let spare = unneeded.checked_div(self.grants.len() as u32).and_then(u32::checked_ilog2);
+        let spare = spare.map_or(0, |log| SPARE_SHARES.min(1 << log));
+        for (&from, Grant { asked, granted }) in &mut self.grants {
             // A small rise is not worth a frame.
-            let due = most.min(*asked);
+            let due = most.min(*asked) + spare;
             if due < *granted || due > *granted + *granted / 4 {
                 *granted = due;
                 news.insert(from);
@@ -111,7 +126,7 @@ impl Shares {
 
 /// Beyond the one that it has anyway.
 fn shares_for(used: usize, share: usize) -> u32 {
-    if 2 * used > share { (MARGIN * used / share + SPARE_SHARES).try_into().unwrap_or(u32::MAX) } else { 0 }
+    if 2 * used > share { (MARGIN * used / share).try_into().unwrap_or(u32::MAX) } else { 0 }
 }
 
 /// The most that anyone can be granted, if all who ask for less have all that they ask.

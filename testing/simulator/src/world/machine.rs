@@ -150,7 +150,7 @@ impl World<'_> {
             budget_bytes: self.script.agent_budget(),
             changes_in_record: self.plan.changes_in_record(),
             keep: None,
-            hold: || None,
+            hold: || crate::script::HOLD.get(),
         };
         (machine.incarnation, machine.lives) = (config.incarnation, machine.lives + 1);
         if machine.lives > 1 {

@@ -11,6 +11,7 @@ mod costs;
 mod distances;
 mod drains;
 mod freeing;
+mod holds;
 mod kills;
 mod known_bugs;
 mod large;
