@@ -105,17 +105,17 @@ class Client:
         timeout = self.random.choice([1, 6, 6, 30])
         return self.insist(kind, path, method, body, run=run, timeout=timeout, after=look, command=next(serial), **fields)
 
-    def submit(self, scenario=None, is_hot=False):
+    def submit(self, scenario=None, is_hot=False, takes_all=False):
         unfinished = [run for run in list(runs) if run not in gone and states.get(run) in ("queued", "running")]
         if not scenario and len(unfinished) > 10:
             return
         scenario = scenario or self.random.choices(["tiny", "small", "medium", "long", "wide", "wide-long"], [12, 6, 2, 0.5, 3, 0.5])[0]
         settings = {"memory": 64 << 20, "patience": rig.seconds(options.patience), "copies": self.random.choice([2, 2, 2, 3])}
-        if not scenario.startswith("wide"):
+        if not scenario.startswith("wide") and not takes_all:
             settings.update(runs_at_once=4 if is_hot else self.random.choice([3, 4, 4]), machines=1 if is_hot else self.random.choice([1, 2, 3]))
-        if self.random.random() < 0.6:
+        if self.random.random() < 0.6 or takes_all:
             settings.update(checkpoint_interval=rig.seconds(0.2))
-        if not is_hot and self.random.random() < 0.3:
+        if not is_hot and not takes_all and self.random.random() < 0.3:
             settings.update(churn=0.05, churn_interval=rig.seconds(0.1))
         run, first, lineage = f"{self.random.getrandbits(64):016x}", clock(), None
         if self.random.random() >= options.undated:
@@ -195,20 +195,24 @@ class Client:
         run = run or self.pick()
         return self.ask("status", f"/runs/{run}", run=run, at=at)
 
-    def manifest(self):
+    def manifest(self, run=None):
+        """Gives the machines that had workers."""
+
         def digest(body):
             it = cbor(io.BytesIO(body.split(b"\n", 1)[1]))
             name = f"{it['id']['epoch']['number']}-{it['id']['sequence']}-{it['id']['epoch']['lineage']:08x}"
             state = it["outcome"].lower() if isinstance(it["outcome"], str) else "stopped"
             pieces = [part["piece"] for part in it["parts"][0] + it["tails"] + it["state"] if part]
             found.append(name)
+            workers_on.update(cluster.named(state["machine"]).number for state in it["state"])
             return {"id": name, "state": state, "gvt": it["gvt"], "catching_up": it["is_catching_up"], "events": it["events_committed"], "parts": len(it["parts"][0]),
                         "holders": sorted({tuple(cluster.named(h).number for h in p["holders"]) for p in pieces}),
                         "workers_on": [cluster.named(state["machine"]).number for state in it["state"]]}
 
-        run, found = self.pick(), []
+        run, found, workers_on = run or self.pick(), [], set()
         if self.ask("manifest", f"/runs/{run}/manifest", run=run, digest=digest).status == 200:
             self.ask("manifest", f"/runs/{run}/manifest?after={found[0]}&wait_ms=400", run=run, digest=digest, seen=found[0])
+        return workers_on
 
     def parts(self, run=None, how_many=2):
         run = run or self.pick()
