@@ -30,12 +30,15 @@ Whatever is lost later is lost after the removal in fact, and not only in effect
 The machine takes up to 32 pieces or 4 MB at a time, so the holders' readings are short and recent. Whatever ends the errand before the second proof puts them back: a refusal, a broken link, four seconds of silence,
 an epoch or another order. That is done in one place, and an inventory waits for it.
 
-Memory does not outlive the process. So the first proof stays, and the clock stays as a filter that keeps removals which would have to be undone rare. It now asks only whether this machine has stood still, so a holder may take as long as it needs.
+Memory does not outlive the process. So the first proof stays, and the clock stays as a filter that keeps removals which would have to be undone rare. It asks whether this machine has stood still, so a holder may take as long as it needs.
+At first that let a quick holder's proof grow as old as the slowest holder made it. A proof that has waited for over a second, and for longer than it took, is now asked for again.
 
 ## What remains
 
 - **The agent dies between a deletion and its undoing, or its disk refuses the write.** The piece is then short only if a holder was also lost since its first proof. With two copies, to lose the piece takes both holders and that third fault.
   Some such window must remain. The bytes are somewhere durable until some step, that step can be paused, and the process can die just after it.
+  To rename the file, prove again and then delete it would only move the window: a machine that is paused before that deletion sees the same whether or not the holders have died meanwhile, and once it has deleted and died, nothing can put the file back.
+  The present design needs that same pause, that same loss and that same death. So no fix is possible but to free nothing, and the bound on a proof's age keeps the window short.
 - **An object store carries out a deletion after the agent has given up on it.** The agent counts that as failed, and deletes and proves again. If the machine has been made a holder meanwhile, this is a file that vanishes under a living agent, which a scrub finds within 10 s.
 
 ## Whether the checks can fail
@@ -52,5 +55,5 @@ The simulator judges each removal by its disks. If too few others have the piece
 
 Each holder reads a freed piece twice, and the machine that frees it reads it once. Before, each holder read it once. A piece that cannot be read into memory or the spool is not freed.
 
-Nobody waits for a witness to write a manifest. One that hears of the save first keeps the manifest before, since no piece may be left without one, and it is freed 4 s later.
-`a_join_starts_no_work_and_a_loss_is_mended_by_a_few_machines_before_the_metric_says_so` once took that for the work of a join. It now waits for the replaced manifests to go before the machine joins.
+Nobody waits for a witness to write a manifest. One that heard of the save first used to tidy at once, and so kept the manifest before for 4 s, since no piece may be left without one.
+Its tidying now waits for its write: see `a_witness_tidies_only_once_it_has_written_the_manifest_that_is_saved`.

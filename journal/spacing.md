@@ -41,6 +41,14 @@ Independent testing found four more ways to near copies within half an hour. Eac
 [a partner that stood by](bugs/one-reboot-leaves-a-run-at-work-with-near-copies.md), [a sick partner](bugs/run-that-leaves-out-a-host-keeps-copies-on-neighbours.md),
 [a full disk](bugs/freeing-takes-the-far-copy-off-a-full-disk.md) and [a drained machine's zone](bugs/machine-that-once-named-a-zone-turns-the-distance-off.md).
 
+## Sick and full hosts
+
+A run at work used to keep near copies while a whole half of the list was too sick to simulate. Such a machine can still keep copies, and zones already used it so. `JobContext::is_needed_to_keep` now says the same of the list:
+a sick machine becomes a member with no workers if the healthy ones lie too near by themselves. `hosts_that_are_too_sick_to_work_keep_the_far_copies_of_a_run_at_work` destroys the healthy half, and demands that no piece is lost.
+
+A full host is another matter, and there no fix is possible. Of ten hosts, only the tenth lies five places from the fifth. If the tenth takes no writes, the fifth's new pieces can be four places away or nowhere. So the rule counts the hosts that can keep copies,
+a new group keeps the whole distance wherever it can, and the rest are parted once there is room.
+
 ## What it costs
 
 - An allotment spans the list, so its frames cross racks where they did not. A run on every machine is placed as before.

@@ -7,6 +7,6 @@
 **The fix.** A finished run is not stopped while a holder of what it lacks has been neither heard from nor retired. In the same trial all twelve stayed finished, and `tidewarp cluster` showed six with no copy in reach.
 In another, `retire --all-down` then had the five such runs stopped within 25 s.
 
-**What is left.** A queued or running run still stops when its patience ends. Nothing names a manifest's holders, so a run whose manifest is out of reach waits only if no machine has been lost since the boot.
+**What is left.** A queued or running run still stops when its patience ends, as after any other outage. [Three more cases](../awaiting-holders.md) were found later.
 
 **The test.** `a_finished_run_is_not_stopped_while_its_holder_is_slow_to_boot` in the simulator.

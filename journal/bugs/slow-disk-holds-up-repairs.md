@@ -7,6 +7,6 @@
 **The fix.** An agent also reports how long its scrub stands between two steps. `Roster::slow_disks` judges both times against the median, and a repair takes a slow disk as a new holder or as a source only if no other will do.
 The same reproducer then gave all 366 such parts their second copies within a second.
 
-**What is left.** A disk that turns slow after a repair has chosen it still sets that repair's pace. A run with parts on the slow disk gets its new manifest only when those have been copied too.
+**What was left.** A disk that turned slow after a repair had chosen it still set that repair's pace, until [repairs learnt to turn from it](one-hung-file-blocks-a-repair-for-good.md).
 
 **The test.** `a_slow_disk_is_given_pieces_only_if_no_other_will_do`. The reproducer is in `bc483fef`, under the known bugs of saving.

@@ -17,7 +17,7 @@ pub struct RunStatus {
     pub run: String,
     /// `queued`, `running`, `finished` or `stopped`.
     pub state: String,
-    /// Why it stopped.
+    /// Why it stopped. In the details of a finished run, what is out of reach and which machines it waits for.
     pub reason: Option<String>,
     /// `None` while the run catches up, after etcd has lost its contents.
     pub published_gvt: Option<Time>,

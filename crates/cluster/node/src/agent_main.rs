@@ -27,7 +27,7 @@ use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::agent::{
     AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Reach, Site,
-    Workers,
+    TaskThreads, Workers,
 };
 use crate::http::{Context, Server};
 use crate::listener;
@@ -116,6 +116,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         cores: options.cores.unwrap_or(cores as u32),
         zone: options.zone.as_deref().map(Into::into),
         chassis: chassis(),
+        medium: options.store.as_deref().map_or_else(chassis, store_id),
         core_set: crate::os::host_sample::core_set(chassis()),
         machine_timeout: options.machine_timeout(),
 
@@ -146,8 +147,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         .worker_threads(cores.clamp(2, 4))
         .enable_all()
         .build()?;
-    // Blocking tasks wait for the disk as much as they compute, so there are more threads than cores.
-    let tasks = Builder::new_current_thread().thread_name("task").max_blocking_threads(cores + 6).build()?;
+    let tasks = Arc::new(TaskThreads::new(cores)?);
     let background = Builder::new_multi_thread()
         .thread_name("background")
         .worker_threads(cores.min(4))
@@ -230,7 +230,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;
         let builders = Arc::new(Builders::new(is_local));
-        let (tasks, transfer) = (tasks.handle().clone(), transfer.handle().clone());
+        let (tasks, transfer) = (tasks.clone(), transfer.handle().clone());
         let outputs = Io { handle, links, workers, builders, register, disk, catalog, tasks, transfer };
         Driver::new(agent, outputs).run(inbox).await;
         unreachable!("the driver never ends")
@@ -241,6 +241,13 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
 fn chassis() -> u128 {
     let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     u128::from_str_radix(&id.trim().replace('-', ""), 16).unwrap_or(0)
+}
+
+/// Folders of one bucket are in one store.
+fn store_id(url: &str) -> u128 {
+    let bucket = url.strip_prefix("s3://").and_then(|rest| rest.split('/').next());
+    let hasher = std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::new();
+    hasher.hash_one(bucket.unwrap_or(url.trim_end_matches('/'))).into()
 }
 
 fn start_logging(format: LogFormat) {

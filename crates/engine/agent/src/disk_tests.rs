@@ -3,16 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{DiskSummary, FileId, Headway, Manifest, PieceStore, RunId};
+use tidewarp_checkpoint::{Headway, Manifest, PieceStore, RunId};
 use tidewarp_fixtures::{FINAL, Files, HISTORY, config, epoch, manifest};
 use tidewarp_kernel::Catalog;
 use tidewarp_messages::timing::{DISK_DEATH, DISK_RETRY, SCRUB, SCRUB_PASS, TICK};
 use tidewarp_messages::{Message, ToAgent, ToCoordinator};
 
-use crate::catalog_keeper::CatalogKeeper;
-use crate::holdings::Holdings;
-use crate::scrubber::Scrubber;
-use crate::task::Task;
 use crate::{Agent, AgentInput, AgentOutput, BlockingTask, Saved};
 
 struct Machine {
@@ -174,20 +170,4 @@ fn a_piece_that_is_still_coming_in_counts_as_headway() {
     } else {
         false
     }));
-}
-
-#[test]
-fn every_pass_reads_the_files_in_one_order_as_others_come() {
-    let (mut scrubber, mut holdings) = (Scrubber::new(), Holdings::new("a".into(), DiskSummary::default()));
-    let catalog = CatalogKeeper::new(Duration::ZERO, Default::default());
-    (0..10).for_each(|run| holdings.add_manifest(&held_here(RunId(2 * run))));
-    let order_of = |pass: u32| -> Vec<FileId> {
-        holdings.add_manifest(&held_here(RunId((2 * pass + 1).into())));
-        let task = scrubber.next_task(SCRUB_PASS * pass, &holdings, &catalog, 1000);
-        scrubber.note_done(Vec::new(), &mut Default::default());
-        let Some(Task::Scrub { unread, .. }) = task else { panic!("a pass is due") };
-        unread.into_iter().filter(|file| file.run().0 % 2 == 0).collect()
-    };
-    let orders = Vec::from_iter((0..5).map(order_of));
-    assert!(orders.iter().all(|order| order.len() == 30 && *order == orders[0]));
 }

@@ -70,6 +70,8 @@ impl Agent {
             self.outbox.writes.note_step(now);
         }
         self.scrubber.note_time(timing::TICK, steps.has_scrubbed);
+        steps.read_time.into_iter().for_each(|time| self.scrubber.note_read_time(time));
+        steps.hung.into_iter().for_each(|purpose| self.give_up_read(now, purpose));
         for member in self.members.values().filter(|member| steps.epochs.contains(&member.epoch)) {
             member.tell_coordinator(ToCoordinator::Headway, &mut self.outbox);
         }

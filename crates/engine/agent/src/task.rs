@@ -18,6 +18,7 @@ use tidewarp_model::TileId;
 
 use crate::long_tasks::Watcher;
 use crate::mender::{Handful, Purpose};
+use crate::scrubber::{Readings, Scrub};
 use crate::{AgentOutput, Merge, state_piece};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
@@ -33,6 +34,16 @@ pub struct BlockingTask {
     purpose: Option<Purpose>,
 }
 
+/// Each kind of task has threads of its own, so that none waits for a thread behind the others.
+#[derive(Clone, Copy, PartialEq)]
+pub enum TaskKind {
+    /// Their delay would be held against the disk.
+    Write,
+    /// A repair's reading of many pieces, which may take minutes, and which no run waits for.
+    Check,
+    Other,
+}
+
 #[derive(Clone)]
 pub struct TaskResult {
     pub(crate) epoch: EpochId,
@@ -46,17 +57,7 @@ pub struct TaskResult {
 
 pub(crate) enum Task {
     KeepEpoch,
-    /// See [`PieceStore::scrub`].
-    Scrub {
-        files: Vec<Arc<[FileId]>>,
-        unread: Vec<FileId>,
-        bytes: usize,
-        /// Files to try again.
-        in_doubt: Vec<FileId>,
-        /// The catalog's files, which are read in full once in a pass.
-        segments: Vec<String>,
-        begins_a_pass: bool,
-    },
+    Scrub(Scrub),
     /// It ends early once its epoch's member is gone.
     TakeInventory(HistoryId, Weak<()>),
     Plan(PlanRequest),
@@ -126,7 +127,9 @@ pub(crate) enum Task {
 pub(crate) enum TaskOutput {
     Scrubbed {
         flaws: Flaws,
-        unread: Vec<FileId>,
+        readings: Readings,
+        /// See [`Readings::oldest`].
+        oldest: Duration,
         /// Of the files that were in doubt, those that are intact.
         pieces: Vec<PieceId>,
         manifests: Vec<Manifest>,
@@ -268,17 +271,30 @@ impl BlockingTask {
         }
     }
 
+    pub fn kind(&self) -> TaskKind {
+        match self.task {
+            Task::Vouch { .. } | Task::TakeInHand(_) => TaskKind::Check,
+            _ if self.bytes_to_write().is_some() => TaskKind::Write,
+            _ => TaskKind::Other,
+        }
+    }
+
     pub(crate) fn watcher(&self) -> Watcher {
         let is_the_agents_own = matches!(
             self.task,
-            Task::Scrub { .. } | Task::TestDisk { .. } | Task::KeepCatalog { .. } | Task::RemoveDeleted(_)
+            Task::Scrub(_) | Task::TestDisk { .. } | Task::KeepCatalog { .. } | Task::RemoveDeleted(_)
         );
         Watcher {
             headway: self.headway.clone(),
             epoch: (!is_the_agents_own && self.purpose.is_none()).then_some(self.epoch),
-            is_write: self.bytes_to_write().is_some(),
-            is_scrub: matches!(self.task, Task::Scrub { .. }),
+            kind: self.kind(),
+            read_for: self.purpose.clone().filter(|_| self.is_read_for_a_repair()),
+            is_scrub: matches!(self.task, Task::Scrub(_)),
         }
+    }
+
+    fn is_read_for_a_repair(&self) -> bool {
+        self.purpose.is_some() && self.kind() != TaskKind::Write
     }
 
     /// The run whose manifest it writes.
@@ -305,8 +321,13 @@ impl BlockingTask {
         catalog: &Catalog,
     ) -> TaskResult {
         let (bytes_written, manifest_of) = (self.bytes_to_write(), self.manifest_of());
-        let output =
-            self.headway.watch(|| perform(self.task, self.epoch, clock, PieceStore(disk), spool, catalog));
+        let tells_its_start = self.is_read_for_a_repair();
+        let output = self.headway.watch(|| {
+            if tells_its_start {
+                Headway::note_step();
+            }
+            perform(self.task, self.epoch, clock, PieceStore(disk), spool, catalog)
+        });
         TaskResult {
             epoch: self.epoch,
             bytes_written,
@@ -330,9 +351,7 @@ fn perform(
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
         Task::TakeInventory(history, member) => take_inventory(store, history, &|| member.strong_count() > 0),
-        Task::Scrub { files, unread, bytes, in_doubt, segments, begins_a_pass } => {
-            scrub(store, &files, unread, bytes, in_doubt, (segments, begins_a_pass))
-        }
+        Task::Scrub(scrub) => scrub.perform(store),
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::BuildModel(ModelOrder { scenario, budget_bytes, .. }) => {
             TaskOutput::ModelInfo(scenario.open().and_then(|it| ModelInfo::build(&it, catalog, budget_bytes)))
@@ -472,35 +491,6 @@ fn refused(error: io::Error) -> DiskFault {
 
 fn unreadable(error: StoreError) -> DiskFault {
     DiskFault::Unreadable(format!("what was written cannot be read back: {error}"))
-}
-
-fn scrub(
-    store: PieceStore,
-    files: &[Arc<[FileId]>],
-    mut unread: Vec<FileId>,
-    bytes: usize,
-    in_doubt: Vec<FileId>,
-    (segments, is_thorough): (Vec<String>, bool),
-) -> TaskOutput {
-    let (mut flaws, mut pieces, mut manifests) = (
-        store.scrub(files.iter().flat_map(|it| it.iter().copied()), &mut unread, bytes),
-        Vec::new(),
-        Vec::new(),
-    );
-    for file in in_doubt {
-        Headway::note_step();
-        match file {
-            FileId::Piece(piece) => pieces.extend(flaws.sift(file, store.vouch_for(piece)).and(Some(piece))),
-            FileId::Manifest(run, id) => manifests.extend(flaws.sift(file, store.manifest(run, id))),
-        }
-    }
-    TaskOutput::Scrubbed {
-        flaws,
-        unread,
-        pieces,
-        manifests,
-        bad_segments: files::find_bad(store.0, segments, is_thorough),
-    }
 }
 
 /// Reads the run's manifests, and any of its pieces that are unchecked. A file that cannot be read is left out, so that the

@@ -225,6 +225,16 @@ impl Entry {
         self.standing != Standing::CatchingUp && is_further && !is_accounted_for
     }
 
+    /// What is settled once this is too, if the run gets no further. A stopped run goes on showing which of an earlier record's
+    /// manifests were never published. While it catches up, nothing needs that of the later record.
+    pub fn settled_with(&self, id: CheckpointId) -> CheckpointId {
+        match self.outcome {
+            _ if self.settled.epoch.lineage == id.epoch.lineage => self.settled.max(id),
+            Outcome::Stopped { .. } if self.standing == Standing::CatchingUp => self.settled,
+            _ => id,
+        }
+    }
+
     /// Whether its checkpoint is the run's last, and no epoch has yet looked for all the pieces.
     pub fn awaits_proof_of(&self, manifest: &Manifest) -> bool {
         match self.outcome {
@@ -261,6 +271,7 @@ impl Entry {
         };
         let (id, gvt) = kept.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
         let summary = manifest.summary();
+        let at_rest = old.filter(|old| old.gvt == gvt && matches!(manifest.outcome, Outcome::Stopped { .. }));
         let retention = match old.and_then(Self::retention) {
             _ if manifest.settings.held => Retention::Held,
             Some(age @ Retention::Aged(_)) => age,
@@ -278,7 +289,7 @@ impl Entry {
             manifest: id,
             gvt,
             saved: manifest.id,
-            settled: manifest.id,
+            settled: at_rest.map_or(manifest.id, |old| old.settled_with(manifest.id)),
             ..old.map_or_else(|| Self::found(&summary), Self::clone)
         }
     }

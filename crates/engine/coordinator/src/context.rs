@@ -48,6 +48,8 @@ pub enum JobEvent {
     FellShort,
     /// A repair has a checkpoint to go by, with all that it cannot do without.
     FoundPieces,
+    /// A finished run would stop for this, but for machines that are [awaited](crate::awaited).
+    Awaits(StopReason),
     /// Every piece of the run's last checkpoint has been found, but no epoch can open to save that again.
     ProvedEnd,
     /// All that was found on these disks has its copies on machines that stay.

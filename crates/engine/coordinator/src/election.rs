@@ -423,7 +423,7 @@ impl Election {
             self.reach.call_roll_if_due(now, &self.config, outbox);
         }
         // Another cluster's coordinator is only asked for a sign of life.
-        let reach = Some(if stranger.is_some() { 0 } else { self.reach.machines(now) });
+        let reach = Some(if stranger.is_some() { 0 } else { self.reach.against(now, &record, &self.config) });
         // Whoever reaches the most has the first chance to take over.
         let wait = self.interval.stretch(timing::challenge(self.patience))
             * if reach < record.challenge { 2 } else { 1 };

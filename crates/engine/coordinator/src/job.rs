@@ -632,6 +632,9 @@ impl Job {
                 Err(reason)
             }
             EpochEnd::Shortage(reason) => {
+                // A command gets its answer in any case.
+                let awaits =
+                    context.awaits_holders(self.history.run, &reason) && self.intent == Intent::Continue;
                 let lacks_room = matches!(reason, StopReason::NoRoom(_));
                 let (earlier, too_few) =
                     context.queue.without_room_since.get(&self.history.run).copied().unzip();
@@ -653,7 +656,7 @@ impl Job {
                 if now >= since + timing::STANDING_ASIDE && self.is_in_the_way(&reason, context) {
                     context.events.push(JobEvent::StandAside);
                 }
-                may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
+                (may_wait || awaits).then_some(timing::REST_WHILE_SHORT).ok_or(reason)
             }
             EpochEnd::Fatal(reason) => Err(reason),
         }
@@ -746,15 +749,19 @@ impl Job {
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
         let epoch = context.record.epoch;
         let entry = context.record.entry(self.run());
-        if entry.is_some_and(|entry| self.fails_only_its_command(&reason, entry)) {
+        if context.awaits_holders(self.run(), &reason)
+            || entry.is_some_and(|entry| self.fails_only_its_command(&reason, entry))
+        {
             return context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
         }
         let stopped = entry.map(|entry| entry.after_stopping(reason.clone()));
         if stopped.as_ref().is_none_or(|entry| entry.outcome != Outcome::Finished) {
             context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
         }
-        let settled = CheckpointId { epoch, sequence: u32::MAX };
-        context.events.extend(stopped.map(|entry| JobEvent::Stopped(Entry { settled, ..entry })));
+        let settled = entry.map(|it| it.settled_with(CheckpointId { epoch, sequence: u32::MAX }));
+        context
+            .events
+            .extend(stopped.zip(settled).map(|(it, settled)| JobEvent::Stopped(Entry { settled, ..it })));
         // A submission that has an entry has been carried out, whatever has become of the run since.
         let is_saved = self.is_submission() && context.record.entry(self.run()).is_some();
         context.events.extend(is_saved.then_some(JobEvent::Opened(Kind::Submission)));

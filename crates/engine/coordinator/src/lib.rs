@@ -10,6 +10,7 @@
 //! Jobs only read the record and the roster. They report what they decide as `JobEvent`s, which are applied here.
 
 mod attempts;
+mod awaited;
 mod breach;
 mod census;
 mod checkpoint;
@@ -55,6 +56,7 @@ mod rounds;
 #[cfg(test)]
 mod rounds_tests;
 mod search;
+mod shortfalls;
 mod slack;
 mod spacing;
 mod stage;
@@ -219,7 +221,7 @@ impl Coordinator {
         let lost_since = self.repairs.sought_in_vain_since(run);
         let has_lost_pieces = lost_since
             .is_some_and(|since| self.now >= since + job::patience_of(run, &self.record, &self.roster));
-        self.roster.holders(self.now, run, has_lost_pieces)
+        Holders { has_lost_pieces, wait: self.wait_of(run), ..self.roster.holders(self.now, run) }
     }
 
     /// `None` until they have had time to speak.
@@ -229,18 +231,6 @@ impl Coordinator {
 
     pub fn overviews(&self) -> Vec<Overview> {
         self.telemetry.values().filter_map(Telemetry::overview).collect()
-    }
-
-    /// The runs that may be short of copies, if every machine that has been silent since `asked` is lost. It also says
-    /// whether there is such a machine.
-    pub fn runs_in_breach(&self, asked: Duration) -> (usize, bool) {
-        let in_doubt = self.roster.runs_of_the_silent(asked);
-        let is_settled = self.record.census != Census::NotTaken
-            && self.replication.is_whole
-            && self.roster.has_settled(asked);
-        let known = self.repairs.runs_in_breach(&self.roster)
-            + self.jobs.values().filter(|job| job.may_lack_copies()).count();
-        (known.max(in_doubt).max((!is_settled && !self.replication.copy.is_empty()).into()), in_doubt > 0)
     }
 
     pub fn next_poll(&self) -> Option<Duration> {
@@ -411,6 +401,7 @@ impl Coordinator {
             patience: self.roster.detector.patience_with(to),
             interval: self.roster.detector.heartbeat_interval(),
             drain,
+            may_await_machines: self.may_await_machines(),
             catalog: self.news_for(to, buckets),
         };
         outbox.send(to, Message::LeaderHeartbeat(heartbeat));
@@ -449,6 +440,7 @@ impl Coordinator {
         if self.record.census == Census::NotTaken && !self.roster.is_ready_for_census(now) {
             return;
         }
+        self.review_boot();
         self.take_census(now);
         self.expire(now);
         if !self.roster.present_guests(now).eq(&self.record.guests) {
@@ -628,6 +620,7 @@ impl Coordinator {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
             JobEvent::FellShort => self.repairs.note_shortfall(run),
             JobEvent::FoundPieces => self.repairs.note_pieces_found(run),
+            JobEvent::Awaits(reason) => _ = self.repairs.awaiting.insert(run, reason),
             JobEvent::ProvedEnd => {
                 let entry = self.record.entry(run).expect("only an entry awaits a proof");
                 self.record.enter(Entry { outcome: Outcome::Finished, turn: Turn::Queued, ..entry.clone() });
@@ -639,6 +632,12 @@ impl Coordinator {
                 self.queue.start(run, demand, &settings, Some(allotment), machines)
             }
             JobEvent::Saved(entry, settings) => {
+                let is_whole = |(of, stage): (_, &Stage)| {
+                    of == run && stage.active().is_some_and(|it| it.lacks_nothing())
+                };
+                if self.stages().any(is_whole) {
+                    self.repairs.note_saved_whole(now, run);
+                }
                 let mut entry = entry.with(&self.record.runs.decisions(run));
                 if entry.saved.sequence > 0 {
                     attempts::forget(&mut self.record, run);

@@ -39,6 +39,14 @@ impl Spacing {
         self.least <= 1 || Self::most_apart(&self.places_of(machines), self.least) >= self.copies
     }
 
+    /// Whether the others lie too near for all the copies, and this machine would give one more a place.
+    pub fn is_widened_by(&self, machine: &Address, others: &[Address]) -> bool {
+        let apart = |more: Option<&Address>| {
+            Self::most_apart(&self.places_of(others.iter().chain(more)), self.least).min(self.copies)
+        };
+        self.least > 1 && apart(Some(machine)) > apart(None)
+    }
+
     /// The distance that so many of them keep, up to the least that is asked for.
     pub fn gap<'a>(&self, machines: impl IntoIterator<Item = &'a Address>) -> usize {
         let places = self.places_of(machines);

@@ -2,38 +2,37 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewarp_catalog::Entry;
 use tidewarp_checkpoint::Address;
-use tidewarp_telemetry::{
-    Awaited, ClusterStatus, CopiesStatus, Health, MachineReport, MachineStatus, RunInQueue, ShortRun,
-};
+use tidewarp_telemetry::{Awaited, ClusterStatus, Health, MachineReport, MachineStatus, RunInQueue};
 
+use crate::awaited::awaited;
 use crate::epoch::Epoch;
 use crate::{Census, Coordinator};
 
 const UNHEARD: &str = "it has not said what it holds since the cluster's record was made anew, as after a power cut, so the list of \
     runs may be incomplete and --keep deletes nothing";
+const UNBOOTED: &str = "it has not been heard since every agent was started again, as after a power cut, so no finished run is \
+    stopped for what it may hold";
 
 impl Coordinator {
     /// `None` until the machines have had time to speak, since those that have not would pass for down.
-    pub fn status(&self) -> Option<ClusterStatus> {
+    pub fn status(&self, asked: Duration) -> Option<ClusterStatus> {
         let has_heard_all = self.roster.is_complete(self.now, tidewarp_messages::timing::LONG_GRACE);
         (self.knows_all(self.now) && has_heard_all).then_some(())?;
         let mut runs = Vec::from_iter(self.record.unfinished().map(|entry| self.describe_run(entry)));
         runs.sort_by_key(|it| Reverse(it.priority));
-        let unheard =
-            if let Census::Incomplete { unheard } = &self.record.census { &unheard[..] } else { &[] };
+        let reason = if self.record.census == Census::Complete { UNBOOTED } else { UNHEARD };
+        let awaited = awaited(&self.record, &self.roster).into_iter();
         Some(ClusterStatus {
             coordinator: self.record.coordinator.clone(),
             machines: self.describe_machines(),
             kept_runs: self.record.runs.entries().count() - runs.len(),
             runs,
-            copies: self.describe_copies(),
-            awaited: unheard
-                .iter()
-                .map(|it| Awaited { machine: it.clone(), reason: UNHEARD.into() })
-                .collect(),
+            copies: self.describe_copies(asked),
+            awaited: awaited.map(|machine| Awaited { machine, reason: reason.into() }).collect(),
         })
     }
 
@@ -88,23 +87,6 @@ impl Coordinator {
             priority: self.queue.priority_of(entry),
             machines: self.queue.machines_of(run).len(),
             reason: lack.or(giving_way).or_else(|| entry.is_queued().then(|| self.queue.why_queued(entry))),
-        }
-    }
-
-    fn describe_copies(&self) -> CopiesStatus {
-        let short =
-            self.repairs.short_runs().filter_map(|(run, copies)| Some((copies, self.record.entry(run)?)));
-        let mut short = Vec::from_iter(short);
-        short.sort_by_key(|&(copies, _)| copies);
-        let name = |&(copies, entry): &(usize, &Entry)| ShortRun {
-            run: entry.run().to_string(),
-            copies,
-            wanted: entry.demand.copies,
-        };
-        CopiesStatus {
-            is_counted: !self.repairs.is_unsure(&self.roster),
-            short_runs: short.len(),
-            worst: short.iter().take(CopiesStatus::MOST_NAMED).map(name).collect(),
         }
     }
 }

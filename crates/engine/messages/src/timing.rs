@@ -99,8 +99,10 @@ pub const WORKER_SILENCE: Duration = ms(200);
 pub const VIGIL: Duration = ms(600);
 /// A disk that has finished none of its writes for this long is taken to hang.
 pub const DISK_HANG: Duration = ms(2000);
-/// The same for a scrub that has read nothing more.
+/// The same for a scrub that has read nothing more. A repair then gives up its read.
 pub const READ_HANG: Duration = ms(12_000);
+/// While one read of a file has stood still for so long, any other fails at once.
+pub const FILE_HANG: Duration = ms(10_000);
 /// One that goes on by itself within this time is only slow, and is allowed longer from then on.
 pub const LONGEST_SLOW_WRITE: Duration = ms(8000);
 /// One that hangs for this long is as bad as one that refuses writes, however many others do the same.
@@ -140,6 +142,8 @@ pub const STANDING_ASIDE: Duration = ms(10_000);
 pub const SLOW_SUBMISSION: Duration = ms(10_000);
 /// Added to a run's patience while its recoveries leave out a machine that is alive, or the office is contested.
 pub const FURTHER_TRIES: Duration = ms(15_000);
+/// An agent that has greeted the coordinator with another build counts as running for so long.
+pub const OTHER_BUILD: Duration = ms(10_000);
 /// A disk that has refused a write is tried again after this long, and after longer each time.
 pub const DISK_RETRY: Duration = ms(5000);
 /// How long a command waits for enough disks to show it, before the client is told to ask again.
@@ -251,6 +255,7 @@ const _: () = {
         fits(&[RESIGNATION, CHALLENGE, LEADER_SILENCE, CHALLENGE], SUCCESSION),
         "the agents of a deposed coordinator can make themselves known"
     );
+    assert!(fits(&[FILE_HANG], READ_HANG), "a file that a repair has given up does not pass for intact");
     assert!(fits(&[ABDICATION], RESIGNATION), "abdication is not mistaken for a lost register");
     assert!(
         fits(&[TICK], OWN_PAUSE) && fits(&[OWN_PAUSE, HURRIED_HEARTBEAT, TICK], MEMBER_SILENCE),

@@ -77,12 +77,15 @@ pub struct RunInQueue {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CopiesStatus {
-    /// Whether every kept run has been looked at since the machines last changed. If not, more may be short.
+    /// Whether every machine has just told of its disk, and every kept run has been looked at. If not, more may be short.
     pub is_counted: bool,
     /// How many kept runs lack a copy of some piece, or have its copies in too few zones.
     pub short_runs: usize,
     /// Up to [`CopiesStatus::MOST_NAMED`] of them, those with the fewest copies first.
     pub worst: Vec<ShortRun>,
+    /// The agents that keep copies of the same pieces on one computer or in one store, where one fault can take them all.
+    #[serde(default)]
+    pub in_one_place: Vec<Address>,
 }
 
 impl CopiesStatus {

@@ -90,23 +90,34 @@ fn copies(ClusterStatus { copies, .. }: &ClusterStatus) -> Vec<String> {
     });
     let mut lines = table(&["run", "copies"], rows);
     lines.push(match (copies.short_runs, copies.is_counted) {
-        (0, true) => "Every kept run has all its copies.".into(),
+        (0, true) if copies.in_one_place.is_empty() => "Every kept run has all its copies.".into(),
+        (0, true) => "No kept run awaits a further copy.".into(),
         (short, true) => format!("Kept runs that are short of copies: {short}."),
         (short, false) => {
             format!("Kept runs that are short of copies: {short} so far. They are being counted.")
         }
     });
+    if !copies.in_one_place.is_empty() {
+        lines.push(format!(
+            "Some copies count as one, since these agents keep them on one computer or in one store: {}.",
+            list(&Vec::from_iter(copies.in_one_place.iter().map(|it| &**it)))
+        ));
+    }
     lines
+}
+
+fn list(machines: &[&str]) -> String {
+    match machines.split_at_checked(MOST_SHOWN) {
+        Some((shown, more @ [_, ..])) => format!("{} and {} more", shown.join(", "), more.len()),
+        _ => machines.join(", "),
+    }
 }
 
 fn awaited(status: &ClusterStatus) -> Vec<String> {
     let mut by_reason = BTreeMap::<_, Vec<&str>>::new();
     status.awaited.iter().for_each(|it| by_reason.entry(&it.reason).or_default().push(&it.machine));
     let describe = |(reason, machines): (&String, Vec<&str>)| {
-        let names = match machines.split_at_checked(MOST_SHOWN) {
-            Some((shown, more @ [_, ..])) => format!("{} and {} more", shown.join(", "), more.len()),
-            _ => machines.join(", "),
-        };
+        let names = list(&machines);
         format!(
             "Awaited: {names}.\nFor each, {reason}. Start it, or if it is gone for good, use `tidewarp retire`."
         )

@@ -39,6 +39,8 @@ impl World<'_> {
     /// What becomes of a message between two builds.
     pub(super) fn exchange_greetings(&mut self, sender: Life, receiver: Life) {
         let delay = self.latency(receiver.machine, sender.machine);
+        self.tell(delay, sender, AgentInput::OtherBuild(address_of(receiver.machine)));
+        self.tell(Duration::ZERO, receiver, AgentInput::OtherBuild(address_of(sender.machine)));
         self.tell(delay, sender, AgentInput::LinkBroken { peer: address_of(receiver.machine) });
     }
 

@@ -43,6 +43,27 @@ impl Copies {
         self.faults.extend((fault != Fault::OtherRun).then_some(fault));
     }
 
+    /// Whether a proof may have been long on its way, or a clock may not have shown how old it is.
+    pub fn may_delay_proofs(&self) -> bool {
+        use Fault::{
+            BitRot, DestroyedMachine, EmptyDisk, KilledAgent, PowerCut, SlowDisk, StolenTime, VanishedFiles,
+        };
+        let is_plain = |it: &Fault| {
+            matches!(
+                it,
+                BitRot
+                    | DestroyedMachine
+                    | EmptyDisk
+                    | KilledAgent
+                    | PowerCut
+                    | SlowDisk
+                    | StolenTime
+                    | VanishedFiles
+            )
+        };
+        !self.faults.iter().all(is_plain)
+    }
+
     fn deadline(&self, further_patience: Duration) -> Duration {
         let simple_since =
             if self.faults == [Fault::VanishedFiles] { Some(Duration::ZERO) } else { self.simple_since };

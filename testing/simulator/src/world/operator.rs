@@ -9,7 +9,6 @@ use tidewarp_catalog::Ticket;
 use tidewarp_checkpoint::{
     Address, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, SettingsPatch, StopReason, manifest_name,
 };
-use tidewarp_coordinator::Census;
 use tidewarp_messages::{Command, Refusal};
 
 use super::commands::NO_TICKET;
@@ -354,20 +353,28 @@ impl World<'_> {
         }
     }
 
-    /// A finished run that lacks a piece waits for its holders after a power cut, so the operator says which will not come.
+    /// A finished run that lacks a piece waits for its holders after a power cut. The operator retires only those that its status
+    /// names, so a run that neither stops nor names them leaves the seed stuck.
     fn retire_the_awaited(&mut self) {
         let Some(record) = self.register.record.as_ref().filter(|_| self.is_settled()) else { return };
-        let Census::Incomplete { unheard } = &record.census else { return };
-        let dead = Vec::from_iter(self.destroyed().into_iter().filter(|it| unheard.contains(it)));
-        if !dead.is_empty()
-            && record.runs.entries().any(|it| it.outcome == Outcome::Finished && self.lacks_a_piece(it.run()))
-            && let Some(life) = self.find_coordinator()
-        {
-            self.mark(Mark::Retired);
-            self.input(
-                life,
-                AgentInput::Command { request: RETIREMENT_REQUEST, command: Command::Retire(dead) },
+        let Some(agent) = &self.machines[machine_at(&record.coordinator)].agent else { return };
+        let finished = record.runs.entries().filter(|it| it.outcome == Outcome::Finished);
+        let waits =
+            Vec::from_iter(finished.filter_map(|it| Some((it.run(), agent.state.holders(it.run())?.wait?))));
+        let is_named = |machine: &Address| {
+            waits.iter().any(|(_, wait)| wait.contains(&format!(" {machine},")) || wait.contains(" more,"))
+        };
+        let dead = Vec::from_iter(self.destroyed().into_iter().filter(is_named));
+        for (run, wait) in &waits {
+            assert!(
+                !dead.is_empty() || !self.can_go_on(*run) || wait.contains("another build"),
+                "run {run} waits for no reason: {wait}"
             );
+        }
+        if !dead.is_empty() {
+            let (life, command) = (agent.life, Command::Retire(dead));
+            self.mark(Mark::Retired);
+            self.input(life, AgentInput::Command { request: RETIREMENT_REQUEST, command });
         }
     }
 

@@ -1,6 +1,7 @@
 //! A copy may be freed only if enough intact ones are elsewhere. That is judged by the disks themselves, and not by what any agent says of them.
 //!
-//! No proof can foresee a fault that strikes after it was given. So a piece may be removed if enough machines truly had it when they were asked.
+//! No proof can foresee a fault that strikes after it was given. So a piece may be removed if enough machines truly had it when they were asked,
+//! and that was not much longer ago than each took to answer.
 //! But unless enough truly have it after the removal too, it must be put back. A machine that has freed its own never counts.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,8 @@ struct Sightings {
     asked_at: Duration,
     /// Those that have had the piece since then, or since its removal.
     holders: BTreeSet<MachineId>,
+    /// When each holder was last asked, and when it answered.
+    proofs: BTreeMap<MachineId, (Duration, Option<Duration>)>,
     /// The process that has removed it while too few others had it, and when.
     debt: Option<(Life, Duration)>,
 }
@@ -54,7 +57,16 @@ impl World<'_> {
                 for &piece in pieces {
                     let known = self.surplus.sightings.entry((from, piece)).or_default();
                     if known.debt.is_none() {
-                        *known = Sightings { errand: *number, asked_at: self.now, ..Sightings::default() };
+                        let mut proofs = std::mem::take(&mut known.proofs);
+                        // A holder that is asked again by itself leaves the others' proofs as they were.
+                        let is_again =
+                            known.errand == *number && proofs.get(&to).is_some_and(|it| it.1.is_some());
+                        proofs.retain(|_, _| known.errand == *number);
+                        proofs.insert(to, (self.now, None));
+                        let mut holders = std::mem::take(&mut known.holders);
+                        holders.retain(|it| is_again && *it != to && proofs.contains_key(it));
+                        *known =
+                            Sightings { errand: *number, asked_at: self.now, holders, proofs, debt: None };
                     }
                 }
                 (from, *number)
@@ -69,6 +81,7 @@ impl World<'_> {
             self.surplus.sightings.iter_mut().filter(|(key, it)| (key.0, it.errand) == (asker, errand));
         for ((_, piece), known) in asked {
             let name = piece.to_string();
+            known.proofs.entry(from).and_modify(|it| it.1 = Some(self.now));
             known.holders.extend((0..self.machines.len()).filter(|&it| self.machines[it].disk.holds(&name)));
         }
         self.review_debts();
@@ -78,7 +91,17 @@ impl World<'_> {
         let is_fresh = |it: &&Sightings| Some(&it.asked_at) >= self.surplus.woke_at.get(&machine);
         let seen = self.surplus.sightings.get(&(machine, piece)).filter(is_fresh);
         let mut holders = self.holders_of(piece);
-        holders.extend(seen.iter().flat_map(|it| &it.holders));
+        let is_recent = |&(asked, answered): &(Duration, Option<Duration>)| {
+            let took = answered.unwrap_or(self.now) - asked;
+            self.now <= asked + took + took.max(LONGEST_PAUSE) + 2 * LONGEST_PAUSE
+                || self.copies.may_delay_proofs()
+        };
+        let counted = |it: &Sightings| {
+            Vec::from_iter(
+                it.holders.iter().filter(|holder| it.proofs.get(holder).is_none_or(is_recent)).copied(),
+            )
+        };
+        holders.extend(seen.into_iter().flat_map(counted));
         self.can_do_without(machine, piece, &holders)
     }
 

@@ -1,6 +1,8 @@
 //! Without zones, copies lie far apart in the list of hosts. The rig checks that of each calm checkpoint, and of all that is kept in the end.
 
-use tidewarp_simulator::{Fault, Mark};
+use std::time::Duration;
+
+use tidewarp_simulator::{Fault, Mark, Stop};
 
 use crate::wire::{finish_after, needed_an_operator};
 
@@ -61,5 +63,17 @@ fn a_full_disk_keeps_the_only_far_copy() {
         ];
         let story = finish_after(seed, 6, &blows, |plan| plan.settings.workers = Some(6));
         assert!(story.marks.contains_key(&Mark::SurplusFreed), "{story:?}");
+    }
+}
+
+/// Workers die on the last four of eight hosts from the start. The first four are then destroyed together.
+#[test]
+fn hosts_that_are_too_sick_to_work_keep_the_far_copies_of_a_run_at_work() {
+    for seed in 1..=3 {
+        let mut blows = Vec::from_iter((4..8).map(|it| (Fault::DyingWorkers, it, 0, 200_000)));
+        blows.extend((0..4).map(|it| (Fault::DestroyedMachine, it, if it == 0 { 15_000 } else { 0 }, 1)));
+        let story = finish_after(seed, 8, &blows, |_| ());
+        assert!(story.finished_at > Some(Duration::from_secs(16)), "the run was too short: {story:?}");
+        assert!(!story.marks.contains_key(&Mark::Stopped(Stop::MissingPieces)), "{story:?}");
     }
 }

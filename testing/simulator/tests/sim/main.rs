@@ -26,6 +26,7 @@ mod regressions;
 mod relays;
 mod retreats;
 mod seeds;
+mod slow_boots;
 mod storms;
 mod upgrades;
 mod wire;

@@ -25,10 +25,9 @@ fn an_agent_of_another_build_gives_way() {
     assert!(stories.filter(|story| story.marks.contains_key(&Mark::OtherBuildInOffice)).count() >= 10);
 }
 
-/// A known issue: to an agent, one of another build is down. Of six machines, 1 and 4 keep copies together.
+/// Of six machines, 1 and 4 keep copies together.
 #[test]
-#[should_panic(expected = "stopped for pieces that living machines had")]
-fn a_run_should_wait_for_holders_that_are_up_on_another_build() {
+fn a_run_waits_for_holders_that_are_up_on_another_build() {
     let blows = [(Fault::OtherBuild, 1, 8000, 60_000), (Fault::OtherBuild, 4, 0, 60_000)];
     let story = finish_after(1, 6, &blows, |plan| {
         (plan.settings.patience, plan.settings.workers) = (Duration::from_secs(3), Some(6));

@@ -13,7 +13,7 @@ pub(crate) use workers::trial::stand_trial;
 
 pub(crate) use builders::Builders;
 pub(crate) use coordination::Coordination;
-pub(crate) use driver::{Driver, Io};
+pub(crate) use driver::{Driver, Io, TaskThreads};
 pub(crate) use handle::{Handle, PastDate, Pids};
 pub(crate) use links::{Greeting, Lane, Links};
 pub use options::AgentOptions;

@@ -1,5 +1,7 @@
 //! Prometheus metrics, gathered when they are asked for.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -52,7 +54,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         agent.traffic.links_broken.clone(),
     );
 
-    if let Some(runs) = count_runs_to_repair(agent).await {
+    if let Some(runs) = once_all_are_heard(agent, Agent::runs_in_breach).await {
         gauge(&mut registry, "runs_to_repair", "Runs that may be short of copies or zones", runs as u64);
     }
     let mut copies = agent.inspect(Agent::copy_status).await;
@@ -90,14 +92,18 @@ fn describe_copies(registry: &mut Registry, status: CopyStatus) {
     gauge(registry, "bad_files", "Files that should be here, and are missing or damaged", bad_files as u64);
 }
 
-/// Only the coordinator knows. It waits to hear from every machine, so that one which has just gone does not pass for a holder.
-async fn count_runs_to_repair(agent: &Handle) -> Option<usize> {
+/// For a count of copies, so that a machine which has just gone does not pass for a holder. `look` is given the time of asking,
+/// and says whether it is still in doubt. Only the coordinator knows.
+pub(super) async fn once_all_are_heard<T: Send + 'static>(
+    agent: &Handle,
+    look: fn(&Agent, Duration) -> Option<(T, bool)>,
+) -> Option<T> {
     let (asked, interval) = agent.inspect(|it| (it.time(), it.heartbeat_interval())).await;
     let deadline = Instant::now() + 2 * interval;
     loop {
-        let (runs, is_in_doubt) = agent.inspect(move |agent| agent.runs_in_breach(asked)).await?;
+        let (seen, is_in_doubt) = agent.inspect(move |agent| look(agent, asked)).await?;
         if !is_in_doubt || Instant::now() >= deadline {
-            return Some(runs);
+            return Some(seen);
         }
         sleep(TICK / 2).await;
     }

@@ -103,7 +103,10 @@ impl Api {
                 {
                     Err(Failure::stopped(reason))
                 }
-                (Err(_), _) => Err(Failure::unsure("no agent within reach has the published manifest")),
+                (Err(_), _) => {
+                    let wait = self.wait_of(&entry).await.map_or(String::new(), |wait| format!(": {wait}"));
+                    Err(Failure::unsure(format!("no agent within reach has the published manifest{wait}")))
+                }
             }
         })
         .await
@@ -193,6 +196,15 @@ impl Api {
     /// See [`Holders::has_lost_pieces`].
     pub(super) async fn has_lost_pieces(&self, run: RunId) -> bool {
         self.holders(run, self.coordinator().await).await.is_some_and(|it| it.has_lost_pieces)
+    }
+
+    /// See [`Holders::wait`]. A coordinator that is slow to say must not hold up the rest of the answer.
+    pub(super) async fn wait_of(&self, entry: &Entry) -> Option<String> {
+        if entry.outcome != Outcome::Finished || !self.context.agent.inspect(|it| it.may_await_machines).await
+        {
+            return None;
+        }
+        timeout(LONGEST_RETRY / 2, self.holders(entry.run(), self.coordinator().await)).await.ok()??.wait
     }
 
     /// While a run is computed again, its last manifest says where the pieces of the offered one are now.

@@ -74,13 +74,14 @@ pub(super) async fn status(State(api): Shared, Run(run): Run) -> Result<Response
         }
         published => published?,
     };
-    let spec = &manifest.spec;
+    let (spec, mut status) = (&manifest.spec, describe(&entry));
+    status.reason = status.reason.or(api.wait_of(&entry).await);
     let tables =
         spec.tables.iter().zip(&manifest.parts).zip(manifest.digests()).map(|((table, parts), digest)| {
             TableStatus { name: table.name.clone(), rows: digest.rows, parts: parts.len() }
         });
     let details = RunDetails {
-        status: describe(&entry),
+        status,
         start: spec.start,
         end: spec.end,
         time_of_day: spec.time_of_day,

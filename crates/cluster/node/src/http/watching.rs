@@ -1,5 +1,7 @@
 //! The live view of a run, of the cluster and of this agent. None of it is saved, and only the cluster's is sure to be current.
 
+use std::time::Duration;
+
 use axum::extract::{Query, State};
 use axum::response::{Html, IntoResponse, Response};
 use axum::{Extension, Json};
@@ -10,6 +12,7 @@ use tidewarp_checkpoint::RunId;
 use tidewarp_format::{TIMELINE, TRACE};
 
 use super::budget::{Size, Source};
+use super::metrics::once_all_are_heard;
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
 
@@ -49,9 +52,11 @@ pub(super) async fn cluster(State(api): Shared, request: BufferedRequest) -> Res
     if let Some(response) = api.pass_on(&request).await? {
         return Ok(response);
     }
+    let is_in_doubt = |agent: &Agent, asked| Some((asked, !agent.can_count_copies(asked)?));
+    let asked = once_all_are_heard(&api.context.agent, is_in_doubt).await.unwrap_or(Duration::MAX);
     let turn = api.budget.answers.turn(Source::Here, Size::Any).await?;
     let extension = Extension(turn.clone());
-    let status = api.as_coordinator(move |agent| turn.during(|| agent.cluster_status())).await?;
+    let status = api.as_coordinator(move |agent| turn.during(|| agent.cluster_status(asked))).await?;
     let status =
         status.ok_or_else(|| Failure::unsure("the coordinator is new, and has yet to hear the machines"))?;
     Ok((extension, Json(status)).into_response())

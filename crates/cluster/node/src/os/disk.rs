@@ -12,6 +12,7 @@ use rustix::fs::{Advice, OFlags, fadvise};
 use tidewarp_checkpoint::{Disk, Headway, PORTION_BYTES, Parcel, RunId, run_of};
 use tidewarp_process::{Entered, Place};
 
+use super::stalls::Stalls;
 use super::writeback::write_back;
 
 /// Shorter writes are gathered.
@@ -38,6 +39,7 @@ pub struct RealDisk {
     seen: Arc<Mutex<HashMap<String, Seen>>>,
     /// Every file that it has listed or made, and has not removed.
     by_run: Arc<Mutex<Index>>,
+    stalls: Stalls,
 }
 
 impl RealDisk {
@@ -49,7 +51,12 @@ impl RealDisk {
     }
 
     pub(crate) fn at(folder: PathBuf) -> Self {
-        Self { folder: folder.into(), seen: Arc::default(), by_run: Arc::default() }
+        Self {
+            folder: folder.into(),
+            seen: Arc::default(),
+            by_run: Arc::default(),
+            stalls: Stalls::default(),
+        }
     }
 
     /// The same folder, but nothing is written or removed through a symbolic link on the way to it.
@@ -134,22 +141,23 @@ impl Disk for RealDisk {
     }
 
     fn read(&self, name: &str) -> io::Result<Bytes> {
-        fs::read(self.path(name)).map(Bytes::from)
+        self.stalls.watch(&name.into(), || fs::read(self.path(name))).map(Bytes::from)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
-        Ok(Box::new(File::open(self.path(name))?))
+        Ok(Box::new(self.stalls.open(name, || File::open(self.path(name)))?))
     }
 
     fn read_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
         let mut start = Vec::with_capacity(bytes);
-        File::open(self.path(name))?.take(bytes as u64).read_to_end(&mut start)?;
+        self.open(name)?.take(bytes as u64).read_to_end(&mut start)?;
         Ok(start.into())
     }
 
     fn evict(&self, name: &str) {
         // If that fails, so does the read that follows, or else it comes from memory as any other would.
-        File::open(self.path(name)).map(|file| fadvise(file, 0, None, Advice::DontNeed)).ok();
+        let evict = || File::open(self.path(name)).map(|file| fadvise(file, 0, None, Advice::DontNeed));
+        self.stalls.watch(&name.into(), evict).ok();
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -174,7 +182,7 @@ impl Disk for RealDisk {
 
     fn last_check(&self, name: &str) -> Option<bool> {
         let (stamp, is_intact) = self.seen().get(name).map(|seen| (seen.stamp, seen.is_intact))?;
-        if Some(stamp) == self.stamp(name) { is_intact } else { Some(false) }
+        if !self.stalls.hangs(name) && Some(stamp) == self.stamp(name) { is_intact } else { Some(false) }
     }
 
     fn list_of(&self, runs: &[Option<RunId>]) -> io::Result<Vec<String>> {

@@ -10,6 +10,7 @@ pub(crate) mod host_sample;
 pub(crate) mod room;
 pub(crate) mod speed;
 pub(crate) mod spool;
+mod stalls;
 mod trust;
 mod upload_pace;
 mod writeback;

@@ -121,7 +121,16 @@ pub(crate) async fn receive<T: DeserializeOwned + Send + 'static>(
     stream: &mut (impl AsyncRead + Unpin),
     limit: usize,
 ) -> io::Result<T> {
-    let frame = receive_bytes(stream, limit).await?;
+    receive_watched(stream, limit, || {}).await
+}
+
+/// Calls `note_bytes` whenever more of the frame has come.
+pub(crate) async fn receive_watched<T: DeserializeOwned + Send + 'static>(
+    stream: &mut (impl AsyncRead + Unpin),
+    limit: usize,
+    note_bytes: impl FnMut(),
+) -> io::Result<T> {
+    let frame = receive_frame(stream, limit, note_bytes).await?;
     if frame.len() <= QUICK_BYTES {
         decode(&frame)
     } else {
@@ -133,6 +142,14 @@ pub(crate) async fn receive_bytes(
     stream: &mut (impl AsyncRead + Unpin),
     limit: usize,
 ) -> io::Result<Vec<u8>> {
+    receive_frame(stream, limit, || {}).await
+}
+
+async fn receive_frame(
+    stream: &mut (impl AsyncRead + Unpin),
+    limit: usize,
+    mut note_bytes: impl FnMut(),
+) -> io::Result<Vec<u8>> {
     let mut header = [0; HEADER_BYTES];
     stream.read_exact(&mut header).await?;
     let length = length(header, limit)?;
@@ -143,6 +160,7 @@ pub(crate) async fn receive_bytes(
         if body.read_buf(&mut frame).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
+        note_bytes();
     }
     Ok(frame)
 }

@@ -67,13 +67,14 @@ pub(crate) async fn receive<T: Cargo + DeserializeOwned + Send + 'static>(
     receive_watched(stream, spool, |_| {}).await
 }
 
-/// `note_bytes` is shown the value, without its parcels, whenever more of those has come.
+/// `note_bytes` is called whenever more has come, and is shown the value without its parcels once that is there.
 pub(crate) async fn receive_watched<T: Cargo + DeserializeOwned + Send + 'static>(
     stream: &mut (impl AsyncRead + Unpin),
     spool: &RealSpool,
-    mut note_bytes: impl FnMut(&T),
+    mut note_bytes: impl FnMut(Option<&T>),
 ) -> io::Result<T> {
-    let (mut value, lengths): Waybill<T> = framing::receive(stream, LARGEST_FRAME).await?;
+    let (mut value, lengths): Waybill<T> =
+        framing::receive_watched(stream, LARGEST_FRAME, || note_bytes(None)).await?;
     let length = lengths.iter().copied().fold(0, usize::saturating_add);
     let mut bytes = Parcel::default();
     for start in (0..length).step_by(PORTION_BYTES) {
@@ -87,7 +88,7 @@ pub(crate) async fn receive_watched<T: Cargo + DeserializeOwned + Send + 'static
             if stream.read_buf(&mut portion).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            note_bytes(&value);
+            note_bytes(Some(&value));
         }
         bytes.append(spool.hold_without_blocking(portion.into_inner()).await?);
     }
@@ -135,7 +136,9 @@ mod tests {
             .await
             .unwrap();
         let spool = RealSpool::new(&std::env::temp_dir(), 1 << 30).unwrap();
-        receive_watched::<Message>(&mut &wire[..], &spool, |_| notes += 1).await.unwrap();
+        receive_watched::<Message>(&mut &wire[..], &spool, |it| notes += usize::from(it.is_some()))
+            .await
+            .unwrap();
         assert!(notes >= 3, "it was noted {notes} times");
     }
 

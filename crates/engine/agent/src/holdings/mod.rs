@@ -394,6 +394,10 @@ impl Holdings {
         self.runs.values().map(|run| run.bad.len()).sum()
     }
 
+    pub fn has_manifest(&self, manifest: &Manifest) -> bool {
+        self.manifests(manifest.run()).any(|it| it.id == manifest.id)
+    }
+
     pub fn is_ahead_of(&self, entry: &Entry) -> bool {
         self.manifests(entry.run()).any(|manifest| entry.is_behind(manifest))
     }

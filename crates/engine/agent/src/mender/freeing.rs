@@ -5,9 +5,11 @@
 //! the machine was paused or the removal took, and whatever the orders say. No clock has a part in that.
 //!
 //! What is in hand is lost with the process, so a piece is removed only when that is likely to stand. The holders have read it beforehand too,
-//! this machine has vouched for it to nobody since the errand began, and its clock shows no pause since it asked.
+//! this machine has vouched for it to nobody since the errand began, and its clock shows no pause since it asked, and no proof has
+//! had to wait long for another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +40,8 @@ pub struct Freeing {
     /// Whether some piece is to stay after all.
     has_spared: bool,
     vain_tries: u32,
+    /// When each holder was last asked, and when it answered.
+    proofs: BTreeMap<Address, Range<Duration>>,
     phase: Phase,
 }
 
@@ -77,7 +81,8 @@ impl Freeing {
         }
     }
 
-    pub fn note_site(&mut self, holder: &Address, zone: Option<Arc<str>>, chassis: u128) {
+    pub fn note_proof(&mut self, now: Duration, holder: &Address, zone: Option<Arc<str>>, chassis: u128) {
+        self.proofs.entry(holder.clone()).and_modify(|it| it.end = now);
         self.sites.insert(holder.clone(), (zone, chassis));
     }
 
@@ -95,6 +100,14 @@ impl Freeing {
         self.surplus.remove(piece);
         self.surplus.remove(&self.manifest.scenario.id);
         self.has_spared = true;
+    }
+
+    /// Those for the holders whose proofs have had to wait for a slower one's. A new one must be able to come sooner.
+    fn questions_again(&self, now: Duration) -> BTreeMap<Address, Vec<PieceId>> {
+        let Phase::Proving { handful, .. } = &self.phase else { return BTreeMap::new() };
+        let is_stale =
+            |it: &Range<Duration>| now - it.end > timing::LONGEST_PAUSE_IN_FREEING.max(it.end - it.start);
+        self.questions(handful).into_iter().filter(|(holder, _)| is_stale(&self.proofs[holder])).collect()
     }
 
     fn questions(&self, handful: &Handful) -> BTreeMap<Address, Vec<PieceId>> {
@@ -135,9 +148,16 @@ impl Agent {
         }
         surplus.retain(|piece, _| piece.kind != PieceKind::Scenario || !needs_scenario);
         self.outbox.push(AgentOutput::Published(manifest.clone()));
-        let (sites, phase) = (BTreeMap::new(), Phase::Taking);
-        errand.stage =
-            Stage::Freeing(Freeing { manifest, surplus, sites, has_spared: false, vain_tries: 0, phase });
+        let ((sites, proofs), phase) = (Default::default(), Phase::Taking);
+        errand.stage = Stage::Freeing(Freeing {
+            manifest,
+            surplus,
+            sites,
+            has_spared: false,
+            vain_tries: 0,
+            proofs,
+            phase,
+        });
         self.take_next_handful(errand)
     }
 
@@ -182,13 +202,33 @@ impl Agent {
             }
             _ => return None,
         };
+        self.ask_for_proofs(now, errand, questions)
+    }
+
+    pub(super) fn take_proof(&mut self, now: Duration, errand: &mut Errand) -> Next {
+        let Stage::Freeing(freeing) = &mut errand.stage else { return None };
+        let questions =
+            if errand.awaited.is_empty() { freeing.questions_again(now) } else { BTreeMap::new() };
+        freeing.vain_tries += u32::from(!questions.is_empty());
+        (freeing.vain_tries <= MOST_TRIES).then_some(())?;
+        self.ask_for_proofs(now, errand, questions)
+    }
+
+    fn ask_for_proofs(
+        &mut self,
+        now: Duration,
+        errand: &mut Errand,
+        questions: BTreeMap<Address, Vec<PieceId>>,
+    ) -> Next {
         for (holder, pieces) in questions {
             errand.ask(now, &holder, Want::Proof(pieces), &mut self.outbox);
+            let Stage::Freeing(freeing) = &mut errand.stage else { return None };
+            freeing.proofs.insert(holder, now..now);
         }
         self.act_on_proofs(errand)
     }
 
-    pub(super) fn act_on_proofs(&mut self, errand: &mut Errand) -> Next {
+    fn act_on_proofs(&mut self, errand: &mut Errand) -> Next {
         if !errand.awaited.is_empty() {
             return Some(Progress::GoesOn);
         }

@@ -39,7 +39,8 @@ pub struct Mender {
 #[derive(Clone)]
 pub enum Purpose {
     Errand(u64),
-    Request { asker: Address, run: RunId, number: u64, piece: Option<PieceId> },
+    /// By its number here.
+    Request(u64),
     Removal(RunId),
 }
 
@@ -120,7 +121,7 @@ impl Agent {
                 self.mender.hear(now, Some(from));
                 self.advance_errand(number, |agent, errand| {
                     errand.awaited.swap_remove(errand.awaited.iter().position(|it| it == from)?);
-                    agent.take_gift(errand, from, gift)
+                    agent.take_gift(now, errand, from, gift)
                 });
             }
             Repair::Wait => self.mender.hear(now, Some(from)),
@@ -141,9 +142,15 @@ impl Agent {
             Purpose::Errand(number) => {
                 self.advance_errand(number, |agent, errand| agent.take_output(now, errand, output))
             }
-            Purpose::Request { asker, run, number, piece } => self.answer(&asker, run, number, piece, output),
+            Purpose::Request(request) => self.answer(request, output),
             Purpose::Removal(run) => self.take_removal(now, run, output),
         }
+    }
+
+    /// It counts as having failed, so that another holder is tried.
+    pub(super) fn give_up_read(&mut self, now: Duration, purpose: Purpose) {
+        tracing::warn!("a read for a repair has stood still, and is given up");
+        self.take_mended(now, purpose, TaskOutput::Trouble("the read has stood still".into()));
     }
 
     /// One that must wait is dropped, since it will be repeated.
@@ -155,6 +162,14 @@ impl Agent {
         // This one may vouch for any piece.
         let frees = |it: &Errand| it.order.run == run && matches!(it.order.step, Step::Free { .. });
         self.mender.errands.retain(|_, it| is_free || !frees(it));
+        // A new plan replaces the old, which would only have the same pieces sent twice.
+        let plan =
+            |it: &Order| if let Step::Fill(it) | Step::Write(it) = &it.step { Some(it.id) } else { None };
+        let is_replaced = |it: &Order| {
+            let is_earlier = plan(it).zip(plan(&order)).is_some_and(|(old, new)| old < new);
+            it.run == run && is_earlier && matches!(it.step, Step::Fill(_))
+        };
+        self.mender.errands.retain(|_, it| !is_replaced(&it.order));
         let mut errands = self.mender.errands.values();
         if errands.any(|it| it.order.run == run && (is_free || it.order.number == order.number))
             || self.members.get(&run).is_some_and(|it| !it.has_left())
@@ -195,7 +210,7 @@ impl Agent {
         self.outbox.push(task.for_repair(epoch, Purpose::Errand(errand.number)));
     }
 
-    fn take_gift(&mut self, errand: &mut Errand, from: &Address, gift: Gift) -> Next {
+    fn take_gift(&mut self, now: Duration, errand: &mut Errand, from: &Address, gift: Gift) -> Next {
         match (gift, &mut errand.stage) {
             (Gift::Manifest(manifest), Stage::Reading) => self.take_manifest(errand, manifest),
             (Gift::Piece(piece, bytes), Stage::Filling { .. }) if piece.history.run == errand.order.run => {
@@ -204,8 +219,8 @@ impl Agent {
                 Some(Progress::GoesOn)
             }
             (Gift::Proof { zone, chassis }, Stage::Freeing(freeing)) => {
-                freeing.note_site(from, zone, chassis);
-                self.act_on_proofs(errand)
+                freeing.note_proof(now, from, zone, chassis);
+                self.take_proof(now, errand)
             }
             _ => None,
         }
@@ -213,9 +228,13 @@ impl Agent {
 
     fn take_output(&mut self, now: Duration, errand: &mut Errand, output: TaskOutput) -> Next {
         match (output, &mut errand.stage) {
-            (TaskOutput::ForCoordinator(ToCoordinator::Manifest(manifest)), _) => {
+            (TaskOutput::ForCoordinator(ToCoordinator::Manifest(manifest)), Stage::Reading)
+                if errand.awaited.is_empty() =>
+            {
                 return self.take_manifest(errand, manifest);
             }
+            // Its read had been given up.
+            (TaskOutput::ForCoordinator(ToCoordinator::Manifest(_)), _) => {}
             (_, Stage::Reading) => {
                 let Order { manifest, source, .. } = errand.order.clone();
                 errand.ask(now, &source, Want::Manifest(manifest), &mut self.outbox);

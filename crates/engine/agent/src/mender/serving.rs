@@ -1,6 +1,6 @@
 //! Answers the machines that ask this one for its files, or for proof that it has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, FileId, Parcel, PieceId, RunId};
@@ -15,21 +15,39 @@ use crate::task::{Task, TaskOutput};
 #[derive(Default)]
 pub struct Serving {
     copier: Copier,
-    /// The requests that the copier has, each with its number.
-    queued: Vec<(PieceId, Address, u64)>,
-    /// How many answers each machine is owed, and when they are next told to wait.
-    owed: BTreeMap<Address, usize>,
+    /// Those that the copier has.
+    queued: Vec<Request>,
+    /// Those that have a task, by its number.
+    reading: BTreeMap<u64, Request>,
+    begun: u64,
+    /// When the machines that are owed answers are next told to wait.
     next_news: Duration,
+}
+
+struct Request {
+    asker: Address,
+    run: RunId,
+    /// That of the asker's errand.
+    number: u64,
+    piece: Option<PieceId>,
+}
+
+impl Serving {
+    fn begin(&mut self, request: Request) -> Purpose {
+        self.begun += 1;
+        self.reading.insert(self.begun, request);
+        Purpose::Request(self.begun)
+    }
 }
 
 impl Agent {
     pub(super) fn serve(&mut self, asker: &Address, run: RunId, number: u64, want: Want) {
         let (is_draining, serving) = (self.is_draining(), &mut self.mender.serving);
+        let request = Request { asker: asker.clone(), run, number, piece: None };
         let task = match want {
             Want::Manifest(id) => Task::ReadManifest { run, id },
             Want::Piece(piece) => {
-                serving.queued.push((piece, asker.clone(), number));
-                *serving.owed.entry(asker.clone()).or_default() += 1;
+                serving.queued.push(Request { piece: Some(piece), ..request });
                 return serving.copier.order(piece, asker.clone());
             }
             Want::Proof(pieces) => {
@@ -44,22 +62,13 @@ impl Agent {
                 Task::Vouch { pieces, is_thorough: true }
             }
         };
-        *serving.owed.entry(asker.clone()).or_default() += 1;
-        self.outbox.push(
-            task.for_repair(self.epoch, Purpose::Request { asker: asker.clone(), run, number, piece: None }),
-        );
+        self.outbox.push(task.for_repair(self.epoch, serving.begin(request)));
     }
 
-    pub(super) fn answer(
-        &mut self,
-        asker: &Address,
-        run: RunId,
-        number: u64,
-        piece: Option<PieceId>,
-        output: TaskOutput,
-    ) {
+    /// A request whose read has been given up has had its answer.
+    pub(super) fn answer(&mut self, request: u64, output: TaskOutput) {
         let serving = &mut self.mender.serving;
-        serving.owed.entry(asker.clone()).and_modify(|count| *count = count.saturating_sub(1));
+        let Some(Request { asker, run, number, piece }) = serving.reading.remove(&request) else { return };
         let gift = match output {
             TaskOutput::ForCoordinator(ToCoordinator::Manifest(manifest)) => Gift::Manifest(manifest),
             TaskOutput::ForAgent(_, ToAgent::Keep { piece, mut bytes }) => {
@@ -77,23 +86,23 @@ impl Agent {
                 Gift::Refusal
             }
         };
-        self.outbox.send(asker, Message::Repair(Repair::Give { run, number, gift }));
+        self.outbox.send(&asker, Message::Repair(Repair::Give { run, number, gift }));
     }
 
     /// The machine's limits are shared with the epochs that are `copying` there.
     pub(crate) fn send_what_is_asked(&mut self, now: Duration, has_workers: bool, copying: usize) {
         let serving = &mut self.mender.serving;
         while let Some(Task::ReadPiece { piece, to }) = serving.copier.next(now, has_workers, copying + 1) {
-            let at = serving.queued.iter().position(|it| (it.0, &it.1) == (piece, &to));
-            let (.., number) = serving.queued.remove(at.expect("each order is queued"));
-            let purpose =
-                Purpose::Request { asker: to.clone(), run: piece.history.run, number, piece: Some(piece) };
-            self.outbox.push(Task::ReadPiece { piece, to }.for_repair(self.epoch, purpose));
+            let at = serving.queued.iter().position(|it| (it.piece, &it.asker) == (Some(piece), &to));
+            let request = serving.queued.remove(at.expect("each order is queued"));
+            self.outbox.push(Task::ReadPiece { piece, to }.for_repair(self.epoch, serving.begin(request)));
         }
         if now >= serving.next_news {
             serving.next_news = now + timing::ARRIVAL_NEWS;
-            serving.owed.retain(|_, count| *count > 0);
-            serving.owed.keys().for_each(|asker| self.outbox.send(asker, Message::Repair(Repair::Wait)));
+            let owed = serving.queued.iter().chain(serving.reading.values()).map(|it| &it.asker);
+            for asker in BTreeSet::from_iter(owed) {
+                self.outbox.send(asker, Message::Repair(Repair::Wait));
+            }
         }
     }
 }

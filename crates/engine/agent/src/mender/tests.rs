@@ -57,6 +57,7 @@ impl Machine {
             patience: None,
             interval: Default::default(),
             drain: None,
+            may_await_machines: false,
             catalog: Default::default(),
         };
         machine.hear("b", Message::LeaderHeartbeat(heartbeat));
@@ -225,4 +226,66 @@ fn a_piece_stays_if_another_machine_or_an_epoch_has_come_to_count_on_it() {
         machine.hear("b", message);
         assert!(machine.keeps_it_after(&BOTH));
     }
+}
+
+/// "c" answers at once, and "b" after ten seconds.
+#[test]
+fn a_proof_that_has_waited_for_a_slower_holders_frees_nothing_until_it_is_given_again() {
+    for (again, stays) in [(PROOF, false), (Gift::Refusal, true)] {
+        let mut machine = Machine::told_to_free();
+        assert!(machine.keeps_it_after(&BOTH[1..]));
+        machine.wait(10 * timing::LONGEST_PAUSE_IN_FREEING);
+        assert!(machine.keeps_it_after(&BOTH[..1]));
+        assert_eq!(machine.keeps_it_after(&[("c", again)]), stays);
+    }
+}
+
+/// "b" asks for the part five times, which is once more than the copier reads at once. Gives the whole seconds until each answer.
+fn seconds_to_answers(seconds_of_headway: u64) -> Vec<u64> {
+    let Machine { mut agent, part, mut now, .. } = Machine::told_to_free();
+    for number in 0..5 {
+        let message = Message::Repair(Repair::Ask { run: HISTORY.run, number, want: Want::Piece(part) });
+        agent.handle(now, AgentInput::Message { from: "b".into(), message });
+    }
+    let (mut reads, mut answers) = (Vec::new(), Vec::new());
+    while now.as_secs() < 100 {
+        while let Some(output) = agent.poll_output() {
+            match output {
+                AgentOutput::BlockingTask(task) if task.watcher().read_for.is_some() => reads.push(task),
+                AgentOutput::Send {
+                    message: Message::Repair(Repair::Give { gift: Gift::Refusal, .. }),
+                    ..
+                } => answers.push(now.as_secs()),
+                _ => {}
+            }
+        }
+        let moving = reads.iter().filter(|_| now.as_secs() < seconds_of_headway);
+        moving.for_each(|task| task.watcher().headway.watch(tidewarp_checkpoint::Headway::note_step));
+        now += timing::TICK;
+        agent.tick(now);
+    }
+    answers
+}
+
+#[test]
+fn a_read_is_waited_for_while_it_gets_on_and_then_holds_up_neither_its_asker_nor_the_next() {
+    assert_eq!([0, 60].map(seconds_to_answers), [[12, 12, 12, 12, 24], [72, 72, 72, 72, 84]]);
+}
+
+#[test]
+fn a_witness_tidies_only_once_it_has_written_the_manifest_that_is_saved() {
+    use tidewarp_messages::{Broadcast, ToAgent};
+    let mut machine = Machine::told_to_free();
+    machine.hear("b", Message::Enrol { epoch: epoch(2), history: HISTORY });
+    let saved = Broadcast::Saved(given_away(2).id, tidewarp_checkpoint::Completeness::Complete);
+    for broadcast in [Broadcast::Manifest(given_away(2).into()), saved] {
+        let message = Message::ToAgent { epoch: epoch(2), body: ToAgent::Broadcast(broadcast) };
+        machine.agent.receive(machine.now, &"b".into(), message);
+        machine.agent.settle(machine.now);
+    }
+    // Tasks may end in any order.
+    machine.agent.outbox.outputs.make_contiguous().reverse();
+    machine.do_tasks();
+    let manifests = PieceStore(&machine.disk).contents_of(HISTORY.run).unwrap().manifests;
+    assert_eq!(Vec::from_iter(manifests), [(HISTORY.run, given_away(2).id)]);
 }

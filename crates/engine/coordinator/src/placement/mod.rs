@@ -20,6 +20,7 @@ use tidewarp_messages::Ailment;
 use tidewarp_messages::copysets::{Site, Spread};
 
 use super::context::JobContext;
+use super::spacing::Spacing;
 
 /// The scenario cannot be computed again, so it and the manifests go to this many machines beyond the copies.
 pub const SPARE_COPIES: usize = 3;
@@ -39,7 +40,7 @@ pub struct Needs {
 pub enum Role {
     /// It may be given workers.
     Works,
-    /// It is too sick for that, but the copies need its zone.
+    /// It is too sick for that, but the copies need its zone, or its place in the list.
     Keeps,
     /// It is sick or draining, or its disk takes no writes. It still hands over what it holds.
     Lends,
@@ -80,6 +81,16 @@ impl JobContext<'_> {
             && self.roster.adds_a_zone(machine, others, copies)
     }
 
+    /// Whether the copies need a machine that is not to work: for its zone, or if it is sick, for its place in the list.
+    pub fn is_needed_to_keep(&self, machine: &Address, working: &[Address], copies: usize) -> bool {
+        let is_far = || {
+            self.roster.heartbeat(machine).is_some_and(|it| it.can_keep_copies())
+                && !self.shunned.get(machine).is_some_and(|it| it.cannot_keep)
+                && Spacing::of(self.roster, copies).is_widened_by(machine, working)
+        };
+        self.adds_a_zone(machine, working, copies) || self.ailment_of(machine).is_some() && is_far()
+    }
+
     /// Says which machines need not probe all the others, which takes 20,000 packets on a hundred. They were working
     /// together until one was lost. If that is a mistake, the next epoch probes in full.
     pub fn proven_links(&self) -> impl Fn(&Address) -> bool + use<> {
@@ -103,7 +114,7 @@ pub fn roles(usable: &[&Address], needs: Needs, context: &JobContext) -> BTreeMa
     let working = Vec::from_iter(able.into_iter().filter(|&it| !on_probation.contains(it)).cloned());
     let mut roles = BTreeMap::from_iter(working.iter().map(|machine| (machine.clone(), Role::Works)));
     for machine in usable {
-        if !roles.contains_key(machine) && context.adds_a_zone(machine, &working, needs.copies) {
+        if !roles.contains_key(machine) && context.is_needed_to_keep(machine, &working, needs.copies) {
             roles.insert(machine.clone(), Role::Keeps);
         }
     }

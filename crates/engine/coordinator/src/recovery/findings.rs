@@ -128,9 +128,12 @@ impl Findings {
         let published = entry.map_or(0, |entry| entry.gvt);
         let by_progress = |it: &&Arc<Manifest>| (it.gvt, it.id);
         let earlier = self.manifests.iter().filter(|it| it.gvt <= published).max_by_key(by_progress);
-        // Only what this record has cut itself is known not to have been published.
-        let is_foreign =
-            |it: &&Arc<Manifest>| it.gvt > published && it.cut_under() != Some(self.epoch.lineage);
+        // Only what this record has cut itself, or what a stop has left, is known not to have been published.
+        let is_foreign = |it: &&Arc<Manifest>| {
+            let (present, is_cut) = (self.epoch.lineage, it.id.sequence > 0);
+            let is_left = |entry| base::is_left_unpublished(entry, it.id, it.gvt, present, is_cut);
+            it.gvt > published && it.cut_under() != Some(present) && !entry.is_some_and(is_left)
+        };
         let further = self.manifests.iter().filter(is_foreign).max_by_key(by_progress);
         let is_whole = opening.pieces().all(|piece| self.holders.contains_key(&piece.id));
         let stands = |it: &&Arc<Manifest>| it.gvt > opening.gvt || (it.gvt < opening.gvt && !is_whole);

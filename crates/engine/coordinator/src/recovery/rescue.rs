@@ -10,7 +10,9 @@ use tidewarp_messages::{ToAgent, timing};
 
 use super::findings::{Findings, tree};
 use crate::Entry;
+use crate::awaited::awaited_for;
 use crate::context::{EpochEnd, JobContext, JobEvent};
+use crate::job::patience_of;
 use crate::outbox::Outbox;
 use crate::publication::Copies;
 use crate::search::Search;
@@ -22,6 +24,8 @@ pub struct Rescue {
     copies: Copies,
     /// What is not done by then is left for the next try.
     deadline: Duration,
+    /// No headway puts that off further.
+    last_moment: Duration,
     changes_of_machines: u64,
     shortage: EpochEnd,
     /// Clients do not know of its copies, so it frees a machine only if no epoch is to come that would name them.
@@ -36,7 +40,22 @@ impl Rescue {
         entry.into_iter().for_each(|entry| copy_manifests(entry, findings, context.outbox));
         let is_last_word = entry.is_none_or(|it| matches!(it.outcome, Outcome::Stopped { .. }))
             && findings.keepers().count() >= copies_wanted(findings, entry);
+        // Missing pieces may be on a machine that was left out. If not, the run may have to stop, and is then repaired at leisure.
+        let longest = match &shortage {
+            EpochEnd::Shortage(reason) if reason.is_loss() => {
+                if findings.machines.len() < context.roster.alive().len() {
+                    timing::RESCUE
+                } else if awaited_for(findings.history.run, reason, context.record, context.roster).is_empty()
+                {
+                    patience_of(findings.history.run, context.record, context.roster).max(timing::RESCUE)
+                } else {
+                    Duration::MAX
+                }
+            }
+            _ => Duration::MAX,
+        };
         Some(Self {
+            last_moment: context.now.saturating_add(longest),
             were_short: short.len(),
             short,
             copies,
@@ -54,11 +73,8 @@ impl Rescue {
         }
     }
 
-    /// Missing pieces must be looked for again, however the copying goes.
     pub fn note_headway(&mut self, now: Duration) {
-        if !matches!(&self.shortage, EpochEnd::Shortage(reason) if reason.is_loss()) {
-            self.deadline = now + timing::RESCUE;
-        }
+        self.deadline = self.last_moment.min(now + timing::RESCUE);
     }
 
     /// Gives the shortage, once there is no more to be done about it for now.

@@ -31,10 +31,12 @@ pub struct Layout {
     lacks_a_spare: bool,
 }
 
+/// The machines that lack files, once with each machine that is to give them some.
+pub type Gainers = BTreeSet<(Address, Address)>;
+
 pub struct Plan {
     pub restatement: Restatement,
-    /// The machines that lack files, once with each machine that is to give them some.
-    pub gainers: BTreeSet<(Address, Address)>,
+    pub gainers: Gainers,
     /// All that the new manifest names.
     pub keepers: BTreeSet<Address>,
 }

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{Address, CheckpointId, EpochId, RunId};
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Lineage, RunId};
 use tidewarp_messages::repair::{Order, Restatement, Step};
 use tidewarp_messages::timing;
 use tidewarp_model::hash::mix;
 
-use super::layout::{Layout, Plan, has_further_checkpoint};
+use super::layout::{Gainers, Layout, Plan, has_further_checkpoint};
 use super::orders::Urgency;
 use crate::breach::whole;
 use crate::outbox::Outbox;
@@ -31,6 +31,7 @@ pub struct Mending {
     entry: Entry,
     /// The processes that it counts on, and whether each must be able to write.
     machines: BTreeMap<Address, (u64, bool)>,
+    gainers: Gainers,
     pub orders: BTreeSet<u64>,
 }
 
@@ -63,6 +64,24 @@ impl Mending {
             Phase::Filling(it) | Phase::Writing(it) | Phase::Written(it, _) => Some(&it.restatement),
             Phase::Freeing => None,
         }
+    }
+
+    /// Whether a new plan would copy the pieces sooner. Those that have arrived are not sent again.
+    fn is_held_up(&self, present: Lineage, roster: &Roster, slow: &BTreeSet<&Address>) -> bool {
+        let Phase::Filling(Restating { restatement, .. }) = &self.phase else { return false };
+        let is_whole =
+            |it| roster.held_by(it, self.entry.run()).and_then(|held| whole(held, &self.entry)).is_some();
+        let slow_among = |gainers: &Gainers| {
+            let machines = gainers.iter().flat_map(|(gainer, source)| [gainer, source]);
+            BTreeSet::from_iter(machines.filter(|it| slow.contains(it))).len()
+        };
+        let does_better = || {
+            let layout = Layout::of(&self.entry, present, roster)?;
+            let plan = layout.plan(&self.entry, restatement.id, roster, &mut roster.groups.clone())?;
+            Some(slow_among(&plan.gainers) < slow_among(&self.gainers))
+        };
+        !self.gainers.iter().all(|(_, source)| is_whole(source))
+            || (slow_among(&self.gainers) > 0 && does_better() == Some(true))
     }
 
     fn stands(&self, record: &Record, roster: &Roster) -> bool {
@@ -122,15 +141,22 @@ impl Coordinator {
         let has_changed =
             std::mem::replace(&mut repairs.changes_borne, roster.detector.changes) != roster.detector.changes;
         let (mut ended, has_room) = (Vec::new(), repairs.mendings.is_empty() || record.has_room());
+        let slow = (now >= repairs.next_look_at_disks && !repairs.mendings.is_empty()).then(|| {
+            repairs.next_look_at_disks = now + timing::REPAIR_GAP;
+            let slow = roster.slow_disks();
+            // Each plan has allowed for those that were slow already.
+            let before = std::mem::replace(&mut repairs.slow_disks, slow.iter().copied().cloned().collect());
+            if slow.iter().all(|it| before.contains(*it)) { BTreeSet::new() } else { slow }
+        });
         for (&run, mending) in &repairs.mendings {
             let is_written = matches!(mending.phase, Phase::Written(..));
-            if (has_changed || is_written) && !mending.stands(record, roster) {
+            let is_held_up =
+                slow.as_ref().is_some_and(|slow| mending.is_held_up(record.lineage(), roster, slow));
+            if is_held_up || (has_changed || is_written) && !mending.stands(record, roster) {
                 ended.push((run, Ending::Overtaken));
             } else if let Phase::Written(Restating { restatement, keepers, .. }, deadline) = &mending.phase {
                 let (old, id) = (record.entry(run).expect("it stands"), restatement.id);
-                let settled =
-                    if old.settled.epoch.lineage == id.epoch.lineage { old.settled.max(id) } else { id };
-                let new = Entry { manifest: id, saved: id, settled, ..old.clone() };
+                let new = Entry { manifest: id, saved: id, settled: old.settled_with(id), ..old.clone() };
                 if !keepers
                     .iter()
                     .all(|it| roster.held_by(it, run).and_then(|held| whole(held, &new)).is_some())
@@ -173,9 +199,9 @@ impl Coordinator {
         let fill = |(machine, source)| {
             self.order(&machine, &entry, source, urgency, Step::Fill(restatement.clone()))
         };
-        let orders = gainers.into_iter().map(fill).collect();
+        let orders = gainers.iter().cloned().map(fill).collect();
         let phase = Phase::Filling(Restating { restatement, source, keepers });
-        self.repairs.mendings.insert(run, Mending { phase, urgency, entry, machines, orders });
+        self.repairs.mendings.insert(run, Mending { phase, urgency, entry, machines, gainers, orders });
         self.go_on_mending(now, run);
     }
 
@@ -191,9 +217,9 @@ impl Coordinator {
         let free = |machine| self.order(machine, &entry, layout.keepers[0].clone(), urgency, step.clone());
         let orders = layout.with_surplus.iter().map(free).collect();
         let machines = self.processes(layout.with_surplus.iter().map(|it| (it, false)));
-        self.repairs
-            .mendings
-            .insert(entry.run(), Mending { phase: Phase::Freeing, urgency, entry, machines, orders });
+        let (phase, gainers) = (Phase::Freeing, Gainers::new());
+        let mending = Mending { phase, urgency, entry, machines, gainers, orders };
+        self.repairs.mendings.insert(mending.entry.run(), mending);
     }
 
     fn go_on_mending(&mut self, now: Duration, run: RunId) {

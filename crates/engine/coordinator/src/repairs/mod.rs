@@ -17,7 +17,7 @@ use mending::{Ending, Mending};
 use orders::{Orders, Urgency};
 pub use survey::Survey;
 use tidewarp_catalog::Place;
-use tidewarp_checkpoint::{Address, EpochId, Group, RunId};
+use tidewarp_checkpoint::{Address, EpochId, Group, RunId, StopReason};
 use tidewarp_messages::timing::{REPAIR_GAP, REST_BEFORE_TIDYING, REST_WHILE_SHORT, TAKEOVER_GRACE};
 
 use super::breach::{Breach, Facts};
@@ -55,11 +55,18 @@ pub struct Repairs {
     claim: Option<(EpochId, Vec<RunId>)>,
     next_claim: Duration,
     mendings: BTreeMap<RunId, Mending>,
+    next_look_at_disks: Duration,
+    /// As of the last such look.
+    slow_disks: BTreeSet<Address>,
     orders: Orders,
     pub survey: Option<Survey>,
     next_survey: Duration,
     /// Those that were due for one at the last look, with the most urgent last.
     due: Vec<RunId>,
+    /// When runs were saved with all their copies, until every machine has told of its disk since.
+    saved_whole: BTreeMap<RunId, Duration>,
+    /// What each finished run was last found to lack, while machines are [awaited](crate::awaited).
+    pub awaiting: BTreeMap<RunId, StopReason>,
 }
 
 #[derive(Default)]
@@ -134,6 +141,19 @@ impl Repairs {
         self.cases.iter().filter(|(_, case)| !case.priority.0).map(|(&run, case)| (run, case.priority.1))
     }
 
+    /// Those that it has not looked at since they changed.
+    pub fn changed_runs(&self) -> impl Iterator<Item = &RunId> {
+        self.changed.iter().chain(self.survey.iter().map(|it| &it.history.run))
+    }
+
+    pub fn note_saved_whole(&mut self, now: Duration, run: RunId) {
+        self.saved_whole.insert(run, now);
+    }
+
+    pub fn saved_whole_at(&self, run: RunId) -> Option<Duration> {
+        self.saved_whole.get(&run).copied()
+    }
+
     /// Those that pieces are on their way to.
     pub fn coming_groups(&self) -> impl Iterator<Item = &Group> {
         self.mendings.values().filter_map(Mending::restatement).flat_map(|it| &it.moves).map(|it| &it.to)
@@ -164,6 +184,10 @@ impl Repairs {
             runs.extend(places.into_iter().map(|(_, run)| run));
         }
         let is_due = now >= self.next_look;
+        if is_due {
+            let told_by = roster.disks_told_by();
+            self.saved_whole.retain(|_, then| Some(*then) >= told_by);
+        }
         runs.extend(attempts::unconfirmed(record).into_iter().filter(|_| is_due));
         for run in runs.into_iter().filter(|&run| !has_job(run)) {
             self.look_at(now, run, record, roster);
@@ -402,7 +426,8 @@ impl Repairs {
     }
 }
 
-fn step(roster: &Roster) -> usize {
+/// So many runs are looked at in one go.
+pub fn step(roster: &Roster) -> usize {
     LOOKS_IN_A_STEP / roster.known().count().max(1) + 1
 }
 

@@ -5,9 +5,10 @@
 use std::time::Duration;
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_checkpoint::{HistoryId, Outcome, Settings};
 use tidewarp_messages::{Refusal, timing};
 
+use crate::Effect;
 use crate::context::{EpochEnd, JobContext, JobEvent};
 use crate::epoch::Epoch;
 use crate::job::patience_of;
@@ -15,7 +16,6 @@ use crate::placement::Needs;
 use crate::queue::ALL_MACHINES;
 use crate::recovery::{Goal, plan_epoch};
 use crate::stage::Stage;
-use crate::{Census, Effect};
 
 pub struct Survey {
     pub history: HistoryId,
@@ -79,7 +79,7 @@ impl Survey {
         let reason = match &end {
             EpochEnd::Shortage(reason)
                 if reason.is_loss()
-                    && !awaits_a_holder(run, reason, context)
+                    && !context.awaits_holders(run, reason)
                     && !self.stage.bears_shortage(deadline, context) =>
             {
                 reason.clone()
@@ -92,20 +92,5 @@ impl Survey {
             context.events.push(JobEvent::Stopped(entry.after_stopping(reason.clone())));
         }
         context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
-    }
-}
-
-/// After a power cut, a machine that has not been heard may only be slow to boot. What it held of a finished run is not lost until it
-/// is back without that, or has been retired.
-fn awaits_a_holder(run: RunId, loss: &StopReason, context: &JobContext) -> bool {
-    let JobContext { record, roster, .. } = *context;
-    let is_finished = record.entry(run).is_some_and(|it| it.outcome == Outcome::Finished);
-    let (true, Census::Incomplete { unheard }) = (is_finished, &record.census) else { return false };
-    let has_gone_since =
-        |it| roster.heartbeat(it).is_none() && !unheard.contains(it) && record.runs.guest(it).belongs();
-    match loss {
-        StopReason::MissingPieces { holders, .. } => holders.named().iter().any(|it| unheard.contains(it)),
-        // Nothing names the holders of a manifest, so a machine that has been lost since the boot may be the cause.
-        _ => !unheard.is_empty() && !roster.known().any(has_gone_since),
     }
 }

@@ -22,8 +22,8 @@ pub(super) struct Disk {
     /// How much it has in each, by the last manifest of each run.
     groups: BTreeMap<Group, u64>,
     version: u64,
-    /// Whether they have all come.
-    has_told_all: bool,
+    /// When they last had all come.
+    told_at: Option<Duration>,
     /// Whether more are to come just now.
     is_behind: bool,
     /// See [`HoldingsUpdate::writing`].
@@ -31,13 +31,13 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    pub(super) fn take(&mut self, update: HoldingsUpdate, changed_runs: &mut BTreeSet<RunId>) {
+    pub(super) fn take(&mut self, now: Duration, update: HoldingsUpdate, changed_runs: &mut BTreeSet<RunId>) {
         if update.since > self.version {
             return;
         }
         (self.version, self.writing) = (update.version, update.writing);
         self.is_behind = update.is_partial;
-        self.has_told_all |= !update.is_partial;
+        self.told_at = if update.is_partial { self.told_at } else { Some(now) };
         for (run, mut held) in update.runs {
             changed_runs.insert(run);
             self.forget(run);
@@ -78,6 +78,8 @@ pub struct Holders {
     pub is_settled: bool,
     /// Whether some of its pieces have been looked for in vain for as long as its patience.
     pub has_lost_pieces: bool,
+    /// What it lacks and which machines it waits for, if only they keep it from being stopped.
+    pub wait: Option<String>,
 }
 
 impl Roster {
@@ -110,6 +112,26 @@ impl Roster {
     /// How much of all the results a machine has, in coarse steps.
     pub fn fullness(&self, machine: &Address) -> u64 {
         self.machines.get(machine).map_or(0, |it| it.disk.bytes / STEP_OF_FULLNESS)
+    }
+
+    /// The machines that keep some pieces together, and on one computer or in one store.
+    pub fn in_one_place(&self) -> Vec<Address> {
+        let up = self.machines.iter().filter(|(it, _)| self.is_up(it));
+        let medium = |it: &Address| Some(self.heartbeat(it)?.medium);
+        let shares = |(address, machine): &(&Address, &Machine)| {
+            let mut partners = machine.disk.groups.keys().flat_map(|it| it.iter()).filter(|it| it != address);
+            partners.any(|it| medium(it) == Some(machine.heartbeat.medium))
+        };
+        up.filter(shares).map(|(address, _)| address.clone()).collect()
+    }
+
+    /// Every machine that is up has told all that it holds since then.
+    pub fn disks_told_by(&self) -> Option<Duration> {
+        self.machines.iter().filter(|(it, _)| self.is_up(it)).map(|(_, it)| it.disk.told_at).min()?
+    }
+
+    pub fn changed_runs(&self) -> &BTreeSet<RunId> {
+        &self.changed_runs
     }
 
     pub fn take_changed_runs(&mut self) -> BTreeSet<RunId> {
@@ -157,7 +179,7 @@ impl Roster {
         entry.published_gvt().is_none() && self.manifests(entry.run()).any(is_last)
     }
 
-    pub fn holders(&self, now: Duration, run: RunId, has_lost_pieces: bool) -> Holders {
+    pub fn holders(&self, now: Duration, run: RunId) -> Holders {
         let newest =
             |machine: &Machine| machine.disk.runs.get(&run)?.manifests.iter().map(|it| it.summary.id).max();
         let alive = self.machines.iter().filter(|(address, _)| self.is_up(address));
@@ -166,10 +188,11 @@ impl Roster {
         holders.sort();
         let machines = holders.into_iter().rev().map(|(_, address)| address).collect();
         let has_said =
-            |(address, machine): (&Address, &Machine)| !self.is_up(address) || machine.disk.has_told_all;
+            |(address, machine): (&Address, &Machine)| !self.is_up(address) || machine.disk.told_at.is_some();
         Holders {
             machines,
-            has_lost_pieces,
+            has_lost_pieces: false,
+            wait: None,
             is_settled: self.has_settled(now) && self.machines.iter().all(has_said),
         }
     }
@@ -196,7 +219,7 @@ impl Roster {
 
     /// One that has fallen silent since may come back with another disk, so what it said no longer counts.
     pub fn has_holdings_of(&self, machine: &Address) -> bool {
-        self.is_up(machine) && self.machines[machine].disk.has_told_all
+        self.is_up(machine) && self.machines[machine].disk.told_at.is_some()
     }
 
     /// Whether all that the machine had to say at its last heartbeat has come.

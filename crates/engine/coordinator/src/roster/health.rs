@@ -16,7 +16,12 @@ const TIMES_THE_MEDIAN: u32 = 4;
 impl Roster {
     /// With what is wrong.
     pub fn health_of(&self, machine: &Address, slow_disks: &BTreeSet<&Address>) -> (Health, Option<String>) {
-        let Some(heartbeat) = self.heartbeat(machine) else { return (Health::Down, None) };
+        let Some(heartbeat) = self.heartbeat(machine) else {
+            return (
+                Health::Down,
+                self.other_builds.contains_key(machine).then(|| "it runs another build".into()),
+            );
+        };
         let (health, reason) = match (&heartbeat.disk_fault, self.ailment_of(machine)) {
             _ if heartbeat.is_draining() => (Health::Draining, "it is draining".into()),
             (Some(fault), _) => (Health::Sick, format!("disk: {fault}")),

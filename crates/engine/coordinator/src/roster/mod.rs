@@ -14,6 +14,7 @@ use tidewarp_messages::copysets::{Site, Spread};
 use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, Trouble, timing};
 use tidewarp_model::Time;
 
+use super::awaited::Boot;
 use super::detector::Detector;
 use super::groups::Groups;
 use super::spacing::Places;
@@ -36,6 +37,9 @@ pub struct Roster {
     arrivals: RangeInclusive<Duration>,
     pub detector: Detector,
     pub groups: Groups,
+    pub boot: Boot,
+    /// When each agent last greeted it with another build, if that was lately.
+    pub other_builds: BTreeMap<Address, Duration>,
     /// Until then, the machines that it does not hear may be following or choosing another coordinator.
     contested_until: Duration,
     /// For how long the register has worked, with no contest, since it last heard most hosts.
@@ -74,6 +78,8 @@ impl Roster {
             arrivals: now..=now,
             detector: Detector::new(now, config),
             groups: Groups::default(),
+            boot: Boot::default(),
+            other_builds: BTreeMap::new(),
             contested_until: now,
             unchallenged_for: Duration::ZERO,
             changed_runs: BTreeSet::new(),
@@ -89,6 +95,8 @@ impl Roster {
     ) {
         self.detector.hear(now, from, &heartbeat);
         heartbeat.ailment = self.ailment_of(from).or(heartbeat.ailment);
+        self.other_builds.remove(from);
+        self.boot.is_over |= heartbeat.has_seen_the_boot_end;
         let old = self.machines.remove(from);
         if old.is_none() {
             let is_in_a_row = now < *self.arrivals.end() + timing::LONG_GRACE;
@@ -98,7 +106,7 @@ impl Roster {
         let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
         let mut disk = same.map(|old| old.disk).unwrap_or_default();
         if let Some(update) = update {
-            disk.take(update, &mut self.changed_runs);
+            disk.take(now, update, &mut self.changed_runs);
         }
         self.machines.insert(from.clone(), Machine { heartbeat, disk });
     }
@@ -106,6 +114,7 @@ impl Roster {
     pub fn tick(&mut self, now: Duration) {
         let heard_most = self.hears_most_hosts();
         self.detector.tick(now);
+        self.other_builds.retain(|_, then| now < *then + timing::OTHER_BUILD);
         if heard_most && !self.hears_most_hosts() && self.hosts.len() > 2 {
             self.note_contest(now);
         }
@@ -272,6 +281,11 @@ impl Roster {
 
     pub fn hears_most_hosts(&self) -> bool {
         2 * self.hosts.iter().filter(|host| self.heartbeat(host).is_some()).count() > self.hosts.len()
+    }
+
+    /// In this term.
+    pub fn has_heard(&self, machine: &Address) -> bool {
+        self.machines.contains_key(machine)
     }
 
     /// How many machines have spoken in this term.

@@ -214,7 +214,7 @@ impl Links {
         task.join_next().await.transpose()?.unwrap_or(Ok(()))
     }
 
-    /// To the state machine, an agent of another cluster or another build is simply down.
+    /// To the state machine, an agent of another cluster is simply down, and so is one of another build but for its files.
     fn can_work_with(&self, greeting: &Greeting) -> bool {
         let peer = &greeting.address;
         if greeting.cluster != self.me.cluster {
@@ -222,6 +222,8 @@ impl Links {
                 tracing::warn!(%peer, "an agent is of another cluster: its --cluster-id, its first five hosts or its etcd differ")
             });
         } else if greeting.build != self.me.build {
+            let (agent, news) = (self.agent.clone(), AgentInput::OtherBuild(peer.clone()));
+            tokio::spawn(async move { agent.tell(news).await });
             self.warned_of_build.call_once(
                 || tracing::warn!(%peer, "an agent runs another build, and cannot work with this one"),
             );
@@ -234,14 +236,15 @@ impl Links {
         let Ok(()) = self.me.send(&mut stream).await else { return };
         let error = loop {
             let mut told_at = None;
-            let note_bytes = |message: &Message| {
+            let note_bytes = |message: Option<&Message>| {
                 if told_at.get_or_insert_with(Instant::now).elapsed() < timing::ARRIVAL_NEWS {
                     return;
                 }
-                let news = match *message {
-                    Message::ToAgent { epoch, .. } => AgentInput::Arriving(epoch),
-                    Message::Repair(_) => AgentInput::Arriving(Default::default()),
-                    Message::ToCoordinator { epoch, .. } => {
+                let news = match message {
+                    Some(&Message::ToAgent { epoch, .. }) => AgentInput::Arriving(epoch),
+                    // A frame, such as a large manifest's, does not show what it is until it has come.
+                    None | Some(Message::Repair(_)) => AgentInput::Arriving(Default::default()),
+                    Some(&Message::ToCoordinator { epoch, .. }) => {
                         let message = Message::ToCoordinator { epoch, body: ToCoordinator::Headway };
                         AgentInput::Message { from: from.clone(), message }
                     }
