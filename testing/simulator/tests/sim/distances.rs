@@ -72,7 +72,7 @@ fn hosts_that_are_too_sick_to_work_keep_the_far_copies_of_a_run_at_work() {
     for seed in 1..=3 {
         let mut blows = Vec::from_iter((4..8).map(|it| (Fault::DyingWorkers, it, 0, 200_000)));
         blows.extend((0..4).map(|it| (Fault::DestroyedMachine, it, if it == 0 { 15_000 } else { 0 }, 1)));
-        let story = finish_after(seed, 8, &blows, |_| ());
+        let story = finish_after(seed, 8, &blows, |plan| plan.cluster.work_time *= 4);
         assert!(story.finished_at > Some(Duration::from_secs(16)), "the run was too short: {story:?}");
         assert!(!story.marks.contains_key(&Mark::Stopped(Stop::MissingPieces)), "{story:?}");
     }
