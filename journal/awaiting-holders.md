@@ -31,6 +31,10 @@ If any agent has that bit, there has been no power cut on all machines, and the 
 `awaited_for` in `crates/engine/coordinator/src/awaited.rs` is the rule. Both paths to a stop ask it, and the run's status and `tidewarp cluster` are worded from it.
 The simulated operator retires only the machines that a run's status names. So a run that neither stops nor names them fails its seed.
 
+## What we got wrong
+
+A coordinator that is restarted and cut off hears no agent with that bit, and so takes its own trouble for a boot. At first a run that waited no longer counted as short, so that coordinator never gave way to one that had the results. A kept case of the simulator showed it.
+
 ## What it costs
 
 If the coordinator changes while some machine has yet to boot, and the record is an operator's, the new one also waits for machines that were lost since the boot.

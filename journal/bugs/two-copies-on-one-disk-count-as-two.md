@@ -6,7 +6,7 @@
 
 **The cause.** Copies were put on different computers wherever there were any, but nothing said so where there were none. Nor did anything know of a store that agents share.
 
-**The fix.** Each heartbeat says what the agent's copies lie on: its store, or else its computer. If two holders of some pieces share that, `tidewarp cluster` says that their copies count as one, and names them. A cluster on one computer still works, since that is how people try it.
+**The fix.** Each heartbeat names the agent's store as well as its computer. If two holders of some pieces share a store, or have none and share a computer, `tidewarp cluster` says that their copies count as one, and names them. A cluster on one computer still works, since that is how people try it.
 
 **The test.** `agents_that_keep_copies_in_one_place_are_named` in `crates/engine/coordinator/src/shortfalls.rs`.
 

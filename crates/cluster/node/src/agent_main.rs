@@ -8,6 +8,7 @@
 use std::fs::File;
 use std::hash::BuildHasher;
 use std::io::{self, IsTerminal};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -116,7 +117,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         cores: options.cores.unwrap_or(cores as u32),
         zone: options.zone.as_deref().map(Into::into),
         chassis: chassis(),
-        medium: options.store.as_deref().map_or_else(chassis, store_id),
+        store: options.store.as_deref().map(store_id),
         core_set: crate::os::host_sample::core_set(chassis()),
         machine_timeout: options.machine_timeout(),
 
@@ -245,10 +246,10 @@ fn chassis() -> u128 {
 }
 
 /// Folders of one bucket are in one store.
-fn store_id(url: &str) -> u128 {
+fn store_id(url: &str) -> NonZeroU32 {
     let bucket = url.strip_prefix("s3://").and_then(|rest| rest.split('/').next());
     let hasher = std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::new();
-    hasher.hash_one(bucket.unwrap_or(url.trim_end_matches('/'))).into()
+    NonZeroU32::MIN | hasher.hash_one(bucket.unwrap_or(url.trim_end_matches('/'))) as u32
 }
 
 fn start_logging(format: LogFormat) {

@@ -225,6 +225,12 @@ impl Entry {
         self.standing != Standing::CatchingUp && is_further && !is_accounted_for
     }
 
+    /// Whether the run was stopped before the checkpoint of this id and time was published, under whichever record that was cut.
+    pub fn was_stopped_before(&self, id: CheckpointId, gvt: Time) -> bool {
+        let is_settled = id.epoch.lineage == self.settled.epoch.lineage && id <= self.settled;
+        matches!(self.outcome, Outcome::Stopped { .. }) && is_settled && id.sequence > 0 && gvt > self.gvt
+    }
+
     /// What is settled once this is too, if the run gets no further. A stopped run goes on showing which of an earlier record's
     /// manifests were never published. While it catches up, nothing needs that of the later record.
     pub fn settled_with(&self, id: CheckpointId) -> CheckpointId {

@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{Address, CopysetId, Group, Lineage, ManifestSummary, Outcome};
+use tidewarp_checkpoint::{
+    Address, CheckpointId, CopysetId, Group, Lineage, ManifestSummary, Outcome, RunId,
+};
 use tidewarp_messages::copysets::Spread;
 use tidewarp_messages::{AgentHeartbeat, HeldManifest, RunHoldings};
 
@@ -41,6 +43,7 @@ impl Breach {
             it.history == entry.history
                 && (it.outcome == Outcome::Finished || is_further)
                 && !is_left_unpublished(entry, it.id, it.gvt, present, it.id.sequence > 0)
+                && (!entry.was_stopped_before(it.id, it.gvt) || has_all_pieces(entry.run(), it.id, roster))
         };
         let has_news = match entry.outcome {
             Outcome::Finished => entry.published_gvt().is_none(),
@@ -84,6 +87,14 @@ impl Breach {
                 is_plain: fewest.is_some() && !has_news,
             })
     }
+}
+
+/// Whether each is on some machine that the manifest names, and that is up.
+fn has_all_pieces(run: RunId, id: CheckpointId, roster: &Roster) -> bool {
+    let held = roster.holdings(run).filter_map(|(.., held)| held).flat_map(|it| &it.manifests);
+    let held = Vec::from_iter(held.filter(|it| it.summary.id == id));
+    let found = BTreeSet::from_iter(held.iter().flat_map(|it| &it.own_copysets));
+    held.first().is_some_and(|it| it.copysets == found.len())
 }
 
 fn lies_too_near(

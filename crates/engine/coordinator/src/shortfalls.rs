@@ -89,7 +89,7 @@ mod tests {
 
     /// Every host says that it has these. They are all on one computer unless they `lie_apart`.
     fn tell(coordinator: &mut Coordinator, now: Duration, manifests: &[Manifest], lie_apart: bool) {
-        for (host, medium) in HOSTS.into_iter().zip(0..) {
+        for (host, chassis) in HOSTS.into_iter().zip(0..) {
             let mut update: HoldingsUpdate = holdings(&manifests[..manifests.len().min(1)]);
             for (_, held) in &mut update.runs {
                 let describe = |manifest| {
@@ -101,7 +101,7 @@ mod tests {
                 };
                 held.manifests = manifests.iter().map(describe).collect();
             }
-            let heartbeat = AgentHeartbeat { medium: if lie_apart { medium } else { 0 }, ..heartbeat() };
+            let heartbeat = AgentHeartbeat { chassis: if lie_apart { chassis } else { 0 }, ..heartbeat() };
             coordinator.roster.hear(now, &host.into(), heartbeat, Some(update));
         }
     }
@@ -148,12 +148,13 @@ mod tests {
         }
     }
 
-    /// The further checkpoint was cut before the stop, or after it. A new record then restates the stop.
+    /// The further checkpoint was cut before the stop, or after it, and its state is gone. A new record then restates the stop.
     #[test]
-    fn a_checkpoint_that_a_stop_has_left_unpublished_is_no_news_to_any_later_record() {
+    fn a_broken_checkpoint_that_a_stop_has_left_unpublished_is_no_news_to_a_later_record() {
         for (epoch, is_news) in [(1, false), (3, true)] {
             let (own, mut further) = (on_all_hosts(manifest(1, 50)), on_all_hosts(manifest(epoch, 60)));
             further.id.sequence = own.id.sequence + 1;
+            further.state[0].piece.holders = vec!["drained".into(), "erased".into()];
             let outcome = Outcome::Stopped { reason: StopReason::Cancelled(String::new()) };
             let settled = CheckpointId { sequence: u32::MAX, ..own.id };
             let present = Lineage(own.id.epoch.lineage.0 ^ 1);

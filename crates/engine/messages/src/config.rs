@@ -26,8 +26,8 @@ pub struct AgentConfig {
     pub zone: Option<Arc<str>>,
     /// Agents that can see that they are on one computer have the same.
     pub chassis: u128,
-    /// What its copies lie on: its store if it has one, and otherwise that computer.
-    pub medium: u128,
+    /// A hash of the store that has its files, unless they are on that computer.
+    pub store: Option<std::num::NonZeroU32>,
     pub core_set: Option<tidewarp_balance::CoreSet>,
     /// The least silence for which it takes a machine in an epoch for lost, when it coordinates.
     pub machine_timeout: Duration,

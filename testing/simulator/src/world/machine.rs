@@ -132,7 +132,7 @@ impl World<'_> {
         let build = machine.installed_build(self.now);
         let config = AgentConfig {
             chassis: self.script.chassis_of(id) as u128,
-            medium: self.script.chassis_of(id) as u128,
+            store: None,
             core_set: None,
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),

@@ -356,7 +356,7 @@ impl World<'_> {
     /// A finished run that lacks a piece waits for its holders after a power cut. The operator retires only those that its status
     /// names, so a run that neither stops nor names them leaves the seed stuck.
     fn retire_the_awaited(&mut self) {
-        let Some(record) = self.register.record.as_ref().filter(|_| self.is_settled()) else { return };
+        let Some(record) = &self.register.record else { return };
         let Some(agent) = &self.machines[machine_at(&record.coordinator)].agent else { return };
         let finished = record.runs.entries().filter(|it| it.outcome == Outcome::Finished);
         let waits =
@@ -365,7 +365,7 @@ impl World<'_> {
             waits.iter().any(|(_, wait)| wait.contains(&format!(" {machine},")) || wait.contains(" more,"))
         };
         let dead = Vec::from_iter(self.destroyed().into_iter().filter(is_named));
-        for (run, wait) in &waits {
+        for (run, wait) in waits.iter().filter(|_| self.is_settled()) {
             assert!(
                 !dead.is_empty() || !self.can_go_on(*run) || wait.contains("another build"),
                 "run {run} waits for no reason: {wait}"
@@ -374,7 +374,7 @@ impl World<'_> {
         if !dead.is_empty() {
             let (life, command) = (agent.life, Command::Retire(dead));
             self.mark(Mark::Retired);
-            self.input(life, AgentInput::Command { request: RETIREMENT_REQUEST, command });
+            self.tell(Duration::ZERO, life, AgentInput::Command { request: RETIREMENT_REQUEST, command });
         }
     }
 

@@ -109,8 +109,7 @@ pub fn open_to_repair(
 }
 
 /// Whether the run stopped before the `present` record had published a manifest that it wrote. While a run catches up, a
-/// manifest may restate what an earlier record published, unless this one has `made_the_cut`. The stop itself says the same of the
-/// cuts that were made under its own record.
+/// manifest may restate what an earlier record published, unless this one has `made_the_cut`.
 pub fn is_left_unpublished(
     entry: &Entry,
     id: CheckpointId,
@@ -119,9 +118,7 @@ pub fn is_left_unpublished(
     made_the_cut: bool,
 ) -> bool {
     let is_own = id.epoch.lineage == present && (entry.standing != Standing::CatchingUp || made_the_cut);
-    let is_settled =
-        id.epoch.lineage == entry.settled.epoch.lineage && id <= entry.settled && id.sequence > 0;
-    matches!(entry.outcome, Outcome::Stopped { .. }) && (is_own || is_settled) && gvt > entry.gvt
+    matches!(entry.outcome, Outcome::Stopped { .. }) && is_own && gvt > entry.gvt
 }
 
 pub fn choose(

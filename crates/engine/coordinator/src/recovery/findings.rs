@@ -130,9 +130,8 @@ impl Findings {
         let earlier = self.manifests.iter().filter(|it| it.gvt <= published).max_by_key(by_progress);
         // Only what this record has cut itself, or what a stop has left, is known not to have been published.
         let is_foreign = |it: &&Arc<Manifest>| {
-            let (present, is_cut) = (self.epoch.lineage, it.id.sequence > 0);
-            let is_left = |entry| base::is_left_unpublished(entry, it.id, it.gvt, present, is_cut);
-            it.gvt > published && it.cut_under() != Some(present) && !entry.is_some_and(is_left)
+            let is_left = entry.is_some_and(|entry| entry.was_stopped_before(it.id, it.gvt));
+            it.gvt > published && it.cut_under() != Some(self.epoch.lineage) && !is_left
         };
         let further = self.manifests.iter().filter(is_foreign).max_by_key(by_progress);
         let is_whole = opening.pieces().all(|piece| self.holders.contains_key(&piece.id));

@@ -79,8 +79,8 @@ impl Survey {
         let reason = match &end {
             EpochEnd::Shortage(reason)
                 if reason.is_loss()
-                    && !context.awaits_holders(run, reason)
-                    && !self.stage.bears_shortage(deadline, context) =>
+                    // Both are asked, since even a coordinator that waits must give way to one that may find more.
+                    && !(context.awaits_holders(run, reason) | self.stage.bears_shortage(deadline, context)) =>
             {
                 reason.clone()
             }

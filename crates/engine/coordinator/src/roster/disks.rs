@@ -117,10 +117,9 @@ impl Roster {
     /// The machines that keep some pieces together, and on one computer or in one store.
     pub fn in_one_place(&self) -> Vec<Address> {
         let up = self.machines.iter().filter(|(it, _)| self.is_up(it));
-        let medium = |it: &Address| Some(self.heartbeat(it)?.medium);
         let shares = |(address, machine): &(&Address, &Machine)| {
             let mut partners = machine.disk.groups.keys().flat_map(|it| it.iter()).filter(|it| it != address);
-            partners.any(|it| medium(it) == Some(machine.heartbeat.medium))
+            partners.any(|it| self.heartbeat(it).is_some_and(|it| it.shares_a_place_with(&machine.heartbeat)))
         };
         up.filter(shares).map(|(address, _)| address.clone()).collect()
     }
