@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import socket
+import time
 from contextlib import closing
 
 import pytest
@@ -125,6 +126,40 @@ def test_a_resumption_that_cannot_be_carried_out_leaves_a_run_going(site):
     assert cluster.states() == {run: "running"}
 
 
+def test_a_resumption_that_fails_costs_a_run_no_turn(site):
+    cluster = site.cluster([0, 1]).start()
+    first, later = (cluster.submit(seed, work_ns=10_000_000, runs_at_once=1) for seed in (1, 2))
+    assert cluster.order(f"/runs/{first}/resume", "POST", {"settings": {"copies": 3, "held": True}}) == 410
+    assert cluster.states() == {first: "running", later: "queued"}
+
+
+def test_resume_waits_for_more_machines_only_for_the_patience_that_it_is_given(site):
+    cluster = site.cluster([0, 1]).start()
+    cluster.run("run", short_scenario(site), "--patience", "1h", "--no-report", "--out", "out")
+    assert "too few machines" in site.run("resume", "out", "--no-report", "--copies", 3, "--patience", "1s", code=3).stderr
+
+
+@pytest.mark.parametrize("delay", [0, 0.05, 0.3])
+def test_cancel_stops_a_local_resume_that_is_only_starting(site, delay):
+    """The resumption is held up from when its agents can be found, so the cancel comes before it, or races with it."""
+    site.environment["TIDEWARP_HOLD"] = str(hold := site.folder / "hold")
+    hold.write_text("1")
+    first = site.spawn("run", "run", site.scenario(1), "--workers", 2, "--no-report", "--out", "out")
+    until("the hold", lambda: "Held at" in (site.folder / "run.log").read_text())
+    site.run("cancel", "out")
+    assert first.wait(60) == 3
+    (agents := site.folder / "out/cluster.json").unlink(missing_ok=True)
+    resume = site.spawn("resume", "resume", "out", "--no-report")
+    while not agents.exists():
+        assert resume.poll() is None
+    resume.send_signal(signal.SIGSTOP)
+    cancel = site.spawn("cancel", "cancel", "out", "--reason", "lunch")
+    time.sleep(delay)
+    resume.send_signal(signal.SIGCONT)
+    assert (cancel.wait(120), resume.wait(120)) == (0, 3)
+    assert json.loads((site.folder / "out/summary.json").read_text())["state"] == "stopped"
+
+
 def test_a_run_that_is_given_more_memory_than_is_free_goes_back_to_the_queue(site):
     cluster = site.cluster([0, 1]).start()
     much = min(it["report"]["memory_bytes"] for it in view(cluster)["machines"] if it["report"]) * 3 // 5
@@ -172,3 +207,32 @@ def test_a_resume_reaches_the_cluster_that_adopted_its_run_though_an_old_host_is
     cluster.run("adopt", "--from", origin)
     with socket.create_server((site.address(2).split(":")[0], 7400)):
         until("the cluster to be told", lambda: "told" not in site.run("resume", "out", "--no-report").stderr, 60)
+
+
+@pytest.mark.parametrize("lost", ["manifest", "all", "part"])
+def test_a_backup_is_called_needless_only_once_the_cluster_has_what_it_had_lost(site, lost):
+    cluster = site.cluster([0, 1]).start()
+    run, own = cluster.finished(1, patience={"secs": 1, "nanos": 0}), cluster.identity()
+    cluster.kill()
+    for machine in cluster.hosts:
+        shutil.copytree(site.folder / f"d{machine}/saved", site.folder / f"backup{machine}")
+    # That gives it another manifest.
+    assert cluster.start().order(f"/runs/{run}/resume", "POST", {"settings": {"held": True}}) == 204
+    cluster.kill()
+    for file in site.folder.glob(f"d?/saved/{run}*"):
+        if lost == "part" and file.suffix == ".parquet":
+            file.write_bytes(bytes(file.stat().st_size))
+        elif lost == "all" or file.suffix == f".{lost}":
+            file.unlink()
+    if lost != "part":
+        cluster.start()
+        until("the loss", lambda: cluster.status(run).get("state") == "stopped")
+        cluster.kill()
+    for machine in cluster.hosts:
+        (site.folder / f"backup{machine}").rename(site.folder / f"d{machine}/saved-{own}")
+    assert "is here already" in cluster.start().run("adopt", "--from", own).stdout + cluster.run("adopt").stdout
+    cluster.kill()
+    for machine in cluster.hosts:
+        shutil.rmtree(site.folder / f"d{machine}/saved-{own}")
+    assert cluster.start().order(f"/runs/{run}/resume", "POST", {}) == 204
+    assert cluster.gives(run, 1)

@@ -2,22 +2,31 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Parcel, RunId, Storage};
+use itertools::Itertools;
+use tidewarp_checkpoint::{Address, ClusterId, Parcel, RunId, Storage};
 
 use super::folder::{choose_home, unused_suffix};
 use super::marks::{LABEL, is_place_mark, parse_served, place_mark};
 use super::{Line, SavedFolder, Volume, half_moved};
 use crate::os::SharedStorage;
 
+/// They make about a hundred thousand lists of hosts.
+const MOST_CANDIDATES: usize = 12;
+
 /// The agent's command line does not fit its disk, and nothing has been changed.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct WrongLine(String);
+
+impl WrongLine {
+    /// As for any bad input.
+    pub(crate) const EXIT_CODE: i32 = 2;
+}
 
 /// It takes no other file until it has its label. An agent must start on a disk that takes none even so, since that may
 /// hold the last copy of something.
@@ -26,11 +35,15 @@ pub(crate) struct Home {
     pub(super) suffix: String,
     storage: SharedStorage,
     label: String,
-    served: String,
+    line: Line,
+    /// See [`Line::mark`].
+    turn: AtomicU32,
     place: String,
     is_marked: AtomicBool,
-    /// See [`tidewarp_messages::AgentConfig::is_original`].
+    /// Whether the cluster's id is the hash of its hosts.
     pub is_original: bool,
+    /// The first half of their hash under the earlier release that last served it, if one did.
+    earlier_hosts: Option<u64>,
     /// Held from the first write of an adoption until the agent has been told of them.
     pub(super) adopting: Mutex<()>,
 }
@@ -72,9 +85,11 @@ impl Home {
         volume.remove_half_written(&suffix);
         let home = Self {
             label: own.map_or_else(|| format!("{LABEL}{cluster}"), |(_, it)| it.label.clone()),
-            served: line.mark(turn.unwrap_or(0)),
+            line,
+            turn: turn.unwrap_or(0).into(),
             place: place_mark(&suffix),
-            is_original: line.shift() == 0 || own.is_some_and(|(it, _)| it.is_an_earlier_releases()),
+            is_original: line.shift() == 0,
+            earlier_hosts: own.filter(|(it, _)| it.is_an_earlier_releases()).map(|(_, it)| it.labelled_hosts),
             storage: volume.open(&suffix),
             is_marked: false.into(),
             adopting: Mutex::default(),
@@ -87,6 +102,14 @@ impl Home {
         Ok(home)
     }
 
+    /// Whether an earlier release served it, with first hosts that are all among these machines. Such a release's catalog
+    /// names no hosts, so only their hash can show that none has been left out.
+    pub(crate) fn had_hosts_among(&self, machines: &[Address], etcd_name: Option<&str>) -> bool {
+        let machines = || machines.iter().unique().take(MOST_CANDIDATES).cloned();
+        let mut lists = (1..=5).flat_map(|hosts| machines().permutations(hosts));
+        self.earlier_hosts.is_some_and(|hash| lists.any(|it| ClusterId::of(&it, etcd_name).0 >> 32 == hash))
+    }
+
     /// That of the folder which it serves.
     pub(crate) fn name(&self) -> String {
         self.name_of(&self.suffix)
@@ -97,7 +120,27 @@ impl Home {
     }
 
     pub(super) fn folders(&self) -> io::Result<Vec<SavedFolder>> {
-        SavedFolder::all_on(&*self.volume)
+        let mut folders = SavedFolder::all_on(&*self.volume)?;
+        folders
+            .iter_mut()
+            .filter(|it| it.suffix != self.suffix)
+            .for_each(SavedFolder::pass_over_failing_files);
+        Ok(folders)
+    }
+
+    /// An operator may remove a folder that has been named as another, so it must not be served after a restart.
+    pub(super) fn outrank(&self, other: &SavedFolder) -> io::Result<()> {
+        let marks = other.marks.as_ref().filter(|it| it.cluster == self.line.cluster());
+        let Some(turn) = marks.map(|it| it.turn.saturating_add(1)) else { return Ok(()) };
+        if turn > self.turn.load(SeqCst) {
+            self.put(&self.line.mark(turn), &[])?;
+            self.turn.fetch_max(turn, SeqCst);
+        }
+        Ok(())
+    }
+
+    fn served(&self) -> String {
+        self.line.mark(self.turn.load(SeqCst))
     }
 
     /// It lists none of their files.
@@ -113,6 +156,12 @@ impl Home {
         self.marked().and_then(|_| self.volume.link(&from.suffix, &self.suffix, names))
     }
 
+    /// The names under which both have the very same bytes, intact or not.
+    pub(super) fn twins_in(&self, other: &SavedFolder) -> io::Result<BTreeSet<String>> {
+        let (own, theirs) = (self.volume.identities(&self.suffix)?, self.volume.identities(&other.suffix)?);
+        Ok(theirs.into_iter().filter(|(name, it)| own.get(name) == Some(it)).map(|(name, _)| name).collect())
+    }
+
     fn marked(&self) -> io::Result<&dyn Storage> {
         if !self.is_marked.load(SeqCst) {
             let names = self.storage.list()?;
@@ -122,7 +171,7 @@ impl Home {
                     stale.for_each(|name| _ = self.storage.delete(name));
                 }
             };
-            renew(&self.served, |it| parse_served(it).is_some());
+            renew(&self.served(), |it| parse_served(it).is_some());
             renew(&self.place, is_place_mark);
             if !names.contains(&self.label) {
                 self.storage.put(&self.label, &[])?;
@@ -170,7 +219,7 @@ impl Storage for Home {
     /// A mark may vanish under a living agent like any other file, and is then made again.
     fn list(&self) -> io::Result<Vec<String>> {
         let names = self.storage.list()?;
-        if ![&self.label, &self.served, &self.place].into_iter().all(|mark| names.contains(mark))
+        if ![&self.label, &self.served(), &self.place].into_iter().all(|mark| names.contains(mark))
             && self.is_marked.swap(false, SeqCst)
         {
             self.marked().ok();

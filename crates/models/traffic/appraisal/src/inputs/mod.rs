@@ -2,6 +2,7 @@
 
 mod costs;
 mod crashes;
+mod other_columns;
 mod runs;
 mod settings;
 mod severities;
@@ -13,7 +14,7 @@ use anyhow::{Result, bail, ensure};
 pub use costs::{Cost, Costs};
 pub use crashes::Crashes;
 pub use runs::RunRow;
-pub use settings::{Rules, Settings};
+pub use settings::{Collector, Rules, Settings};
 use tidewarp_import::{Column, InputError, Located, Table};
 use tidewarp_report::measures::Rates;
 pub use values::Values;
@@ -101,6 +102,7 @@ fn each_row(
     let mut has_rows = false;
     table.each_row(|row| {
         has_rows = true;
+        other_columns::refuse_a_total(row)?;
         read(row)
     })?;
     table.refuse_unheeded_words()?;

@@ -30,6 +30,10 @@ const CLASSES: [(&str, f64, f64, f64); 14] = [
     ("living_street", 15.0, 1.0, 400.0),
 ];
 
+pub fn lane_capacity_of(highway: &str) -> Option<f64> {
+    CLASSES.iter().find(|(class, ..)| *class == highway).map(|&(.., lane_capacity)| lane_capacity)
+}
+
 /// Who drives, and when.
 #[derive(Clone, Copy)]
 pub struct Drivers<'a> {
@@ -45,7 +49,7 @@ impl Drivers<'_> {
     }
 
     pub fn have_pools(self) -> bool {
-        self.rules.classes.iter().any(|class| class.kind == VehicleKind::Car && class.occupancy >= 2.0)
+        self.rules.classes.iter().any(|class| class.kind == VehicleKind::Car && access::is_a_pool(class, 2.0))
     }
 
     pub fn have(self, kind: VehicleKind) -> bool {
