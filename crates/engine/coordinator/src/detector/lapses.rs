@@ -4,7 +4,7 @@
 //! that lapsed, until it has been up half as long again as they were. So one rule covers a machine that flaps, rented
 //! machines that never last long, and a cluster in which any may fail.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
@@ -83,15 +83,6 @@ impl Lapses {
         ages.len().min(LOSSES_IN_A_TREND) as f64 / span.max(ONE_CAUSE).as_secs_f64()
     }
 
-    /// If most machines seem to pause at once, it is the coordinator's own network that has.
-    fn is_shared_by_most(&self, lapse: &Lapse) -> bool {
-        let Some(length) = lapse.length else { return false };
-        let overlaps =
-            |it: &&Lapse| it.length.is_some_and(|its| it.at < lapse.at + length && lapse.at < it.at + its);
-        let machines = BTreeSet::from_iter(self.recent.iter().filter(overlaps).map(|it| &it.machine));
-        machines.len() > (self.up.len().min(MOST_KEPT) / 2).max(2)
-    }
-
     /// The share of a run's time that each machine can be expected to waste. `cost` takes the length of a pause that is
     /// waited out, or `None` for a failure.
     pub fn risks(
@@ -103,8 +94,7 @@ impl Lapses {
         let mut uptimes = Vec::from_iter(self.up.keys().map(|machine| self.uptime(now, machine)));
         uptimes.sort_unstable();
         let peers = |it: &Lapse| uptimes.partition_point(|&uptime| uptime <= it.uptime.mul_f64(OUTLIVING));
-        let own = self.recent.iter().rev().filter(|it| !self.is_shared_by_most(it));
-        let lapses = Vec::from_iter(own.map(|it| (it, peers(it).max(it.peers))));
+        let lapses = Vec::from_iter(self.recent.iter().rev().map(|it| (it, peers(it).max(it.peers))));
         let risk = |machine: &&Address| {
             let uptime = self.uptime(now, machine);
             let telling = lapses.iter().filter(|(it, _)| uptime <= it.uptime.mul_f64(OUTLIVING));
