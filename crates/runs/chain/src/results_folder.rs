@@ -15,7 +15,7 @@ use tidewarp_run::request::{FILES, Request, has_damaged_files};
 use tidewarp_run::{Task, Venue, sequential};
 use tidewarp_web::report::Run;
 
-use crate::record::{Place, has_results};
+use crate::record::{Attachments, Place, has_results};
 use crate::{Chain, ChainedRun};
 
 impl Chain<'_> {
@@ -39,13 +39,34 @@ impl Chain<'_> {
     /// Whether the results folder of this name has lost what it takes to be mended alone.
     pub fn lacks_inputs_in(&self, name: &str) -> anyhow::Result<bool> {
         self.folder.check_no_links(name).map_err(Exit::BadInput.mark())?;
-        Ok(!has_results(&self.folder, name.as_ref()) || has_damaged_files(&self.folder.within(name))?)
+        Ok(!has_results(&self.folder, name.as_ref())
+            || self.has_damaged_request(name)?
+            || has_damaged_files(&self.folder.within(name))?)
+    }
+
+    /// Whether a results folder that the chain has made has a request that cannot be read, or is not that of its summary. It is then nobody else's run.
+    fn has_damaged_request(&self, name: &str) -> anyhow::Result<bool> {
+        self.folder.check_no_links(name).and(self.folder.check_free(name)).map_err(Exit::BadInput.mark())?;
+        let folder = self.folder.within(name);
+        folder.version_of(Folder::REQUEST).map_err(Exit::BadInput.mark())?;
+        // A single run has a fingerprint there, and may have been put in the place of the chain's.
+        let (Some(bytes), None) = (folder.read(Folder::REQUEST)?, folder.is_of_scenario("")?) else {
+            return Ok(false);
+        };
+        // A user may add to it, so its checksum alone shows no damage.
+        let is_another = || {
+            let noted = folder.summary().ok()??.scenario_fingerprint?;
+            Some(Request::load_within_chain(&folder).ok()?.fingerprint() != noted)
+        };
+        Ok(serde_json::from_slice::<Request>(&bytes).is_err()
+            || !folder.is_proved(Folder::REQUEST.as_ref())? && is_another() == Some(true))
     }
 
     /// Refuses anyone else's run among the outputs that are about to be set aside.
     pub(crate) fn check_old_results(&self) -> anyhow::Result<()> {
         for name in self.outputs.iter().filter(|_| self.record.has_old_outputs) {
             if has_results(&self.folder, name.as_ref())
+                && !self.has_damaged_request(name)?
                 && !(self.lacks_inputs_in(name)? && self.names_forgotten_run(name)?)
             {
                 self.request_in(name, self.scenario(), &[])?;
@@ -91,7 +112,8 @@ impl Chain<'_> {
         Ok(())
     }
 
-    /// The same for a finished run whose index is lost, by the fingerprint in its summary.
+    /// The same for a finished run whose index is lost, by the fingerprint in its summary. With none, the chain's own copies of
+    /// the runs that it names show what its inputs were.
     fn mend_unlisted_inputs(&self, name: &str, scenario: &Scenario, inputs: &[&str]) -> anyhow::Result<()> {
         let folder = self.folder.within(name);
         let right_files = || {
@@ -100,11 +122,18 @@ impl Chain<'_> {
             if folder.check_as_written(FILES.as_ref(), &present).ok()? {
                 return None;
             }
-            let noted = folder.summary().ok()??.scenario_fingerprint?;
+            let noted = folder.summary().ok()?.and_then(|summary| summary.scenario_fingerprint);
             let mut request = folder.read_json::<Request>(Folder::REQUEST).ok()??;
-            request.scenario.files = self.with_attachments(scenario.clone(), inputs).ok()?.files;
+            let is_named = |id: &&str| request.scenario.overrides.iter().any(|it| it.contains(id));
+            let inputs = Vec::from_iter(inputs.iter().copied().filter(is_named));
+            request.scenario.files = self.with_attachments(scenario.clone(), &inputs).ok()?.files;
             let files = postcard::to_stdvec(&request.scenario.files).ok()?;
-            (files != present && request.fingerprint() == noted).then_some(files)
+            // Another build may have given it other files besides, and damage adds or drops none.
+            let is_damaged =
+                || files.len() == present.len() || postcard::from_bytes::<Attachments>(&present).is_err();
+            let is_right =
+                noted.map_or_else(|| !inputs.is_empty() && is_damaged(), |it| it == request.fingerprint());
+            (files != present && is_right).then_some(files)
         };
         if self.has_finished(name)
             && folder.place(FILES).is_file()
@@ -185,6 +214,9 @@ fn try_into(
     let (finished, stopwatch) = (chain.finished(name)?, Stopwatch::start());
     chain.mend_inputs(name, &scenario, inputs)?;
     chain.mend_unlisted_inputs(name, &scenario, inputs)?;
+    if chain.has_damaged_request(name)? {
+        chain.folder.within(name).set_aside(Folder::REQUEST.as_ref())?;
+    }
     let saved = chain.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;
     // A run that was begun without them goes on without them.
     let mut asides = models.hooks(&scenario).asides(&scenario);

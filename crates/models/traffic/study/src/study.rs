@@ -133,6 +133,11 @@ impl StudyRecord {
         }
     }
 
+    /// The scenario for work that goes on from the study in this folder. It iterates afresh, so it follows the latest edition.
+    pub fn scenario_for_sequel(folder: &Folder) -> Result<Scenario> {
+        Ok(Scenario { model_version: Default::default(), ..Chain::scenario_in(folder)? })
+    }
+
     pub fn of_finished(folder: &Folder) -> Result<Self> {
         let path = folder.path().display();
         let record = folder.read_json::<Self>(Self::NAME).map_err(Exit::BadInput.mark())?;
@@ -274,7 +279,9 @@ impl Study {
                 iterations_left(history, self.goal, self.most_iterations),
             ),
         };
-        let figures = [("gap", trend.gaps().last().copied()), ("margin of the hours", trend.margin_share())];
+        let margin = Trend::margin_of(history).zip(history.last());
+        let margin = margin.map(|(margin, last)| margin / last.vehicle_hours().max(f64::MIN_POSITIVE));
+        let figures = [("gap", trend.gaps().last().copied()), ("margin of the hours", margin)];
         let figures = figures.into_iter().filter_map(|(name, share)| Some((name, percent(share?)))).collect();
         Outlook { stage, figures, end: pace.end_after(left + ENDING) }
     }
@@ -299,7 +306,7 @@ impl Study {
         state: State,
         reason: Option<String>,
     ) -> Result<StudyRecord> {
-        runner.chain.save_runs()?;
+        runner.chain.save_runs_for(&runner.digest())?;
         let (last, provenance) = (history.last(), Provenance::of(runner.chain.scenario())?);
         let expansion = provenance.expansion();
         let last_of_all = last.filter(|_| state == State::Finished);
@@ -316,7 +323,7 @@ impl Study {
         let is_in_doubt = last.is_some_and(|last| last.is_undecided() || last.has_many_late());
         let ending = self.ending(history).filter(|_| !is_in_doubt);
         let vehicle_hours = expansion * last.map_or(0.0, Iteration::vehicle_hours);
-        let (are_copies, margin) = (provenance.copies > 1.0, Trend::of(history).hours_margin());
+        let (are_copies, margin) = (provenance.copies > 1.0, Trend::margin_of(history));
         let margin = margin.map(|hours| expansion * hours);
         let sample_range = match last {
             Some(_) if are_copies && state == State::Finished => {
