@@ -43,7 +43,11 @@ Gone are the reach past GVT with its three rules of growth, the retreat that was
 | A storm of short delays | 3.76 (4.82) | 2.38 (1.92) | 2.56 (1.32) | 1.47 (0.87) |
 | All send to one hub | 3.55 (4.59) | 2.70 (4.05) | 3.10 (3.88) | 2.00 (3.67) |
 
-The second row shows the "night with a small budget that waits for GVT with no retreat": nothing was wrong but the size of the shares. That this is what slowed the real night with 48 MiB is inferred. A twentieth of that night on 30 real workers did not show it, even with the rounds and shares of a hundred machines.
+Spare shares first counted as part of a request, and lasted for 64 quiet rounds. So after a move or a hub the old senders kept much of the pool, and the rest of the run took half as long again.
+That was the very fault that the invariant forbids, and the test found it. A request now falls within six rounds, and spare shares come only out of what nobody needs.
+In the test as it stands, the last 130 delays then take 0.94 s in calm, 0.99 after the move, 0.94 after a recovery, 0.95 after the laggard, 0.89 after the storm and 0.98 after the hub. With 512 MiB they take 0.91 s.
+
+The table's second row shows the "night with a small budget that waits for GVT with no retreat": nothing was wrong but the size of the shares. That this is what slowed the real night with 48 MiB is inferred. A twentieth of that night on 30 real workers did not show it, even with the rounds and shares of a hundred machines.
 
 ## What lost, and wrong guesses
 

@@ -125,7 +125,7 @@ impl Script for Watcher {
         if self.weather != Weather::Moves
             || poll.gvt < TROUBLE.start
             || self.waves == TILES_EACH
-            || poll.round % 3 != 0
+            || !poll.round.is_multiple_of(3)
         {
             return Vec::new();
         }
@@ -150,11 +150,11 @@ impl Script for Watcher {
 }
 
 /// The seconds that the trouble takes, up to when it must have been got over, and those of the rest of the run.
-fn seconds(weather: Weather, memory: u64) -> [f64; 2] {
+fn seconds(weather: Weather) -> [f64; 2] {
     let (storm, hub) = (u8::from(weather == Weather::Storm), u8::from(weather == Weather::Hub));
     let mut plan =
         Plan { subject: Subject::of::<Ring>(&format!("storm = {storm}\nhub = {hub}")), ..quiet_plan(1) };
-    (plan.settings.step, plan.settings.memory) = (None, memory);
+    (plan.settings.step, plan.settings.memory) = (None, 16 << 20);
     plan.settings.checkpoint_interval = Some(Duration::from_millis(500));
     (plan.cluster.machines, plan.cluster.cores) = (WORKERS as usize / 4, 4);
     (plan.cluster.latency, plan.cluster.work_time) = (Duration::from_millis(1), Duration::from_micros(5));
@@ -169,7 +169,7 @@ fn seconds(weather: Weather, memory: u64) -> [f64; 2] {
     assert_eq!(story.marks.contains_key(&Mark::Migration), weather == Weather::Moves);
     let [trouble, afterwards, end] = watcher.passed[..] else { panic!("GVT never came to the end") };
     let seconds = [afterwards - trouble, end - afterwards].map(|it| it.as_secs_f64());
-    println!("{weather:?} in {} MiB: {seconds:.2?} s", memory >> 20);
+    println!("{weather:?}: {seconds:.2?} s");
     seconds
 }
 
@@ -180,10 +180,10 @@ fn least_seconds() -> [f64; 2] {
 }
 
 /// With all the memory that it could want, a calm run takes a little over twice the least time. With the least budget, the rest of
-/// the run may take three and a half times, whatever the trouble was. `most` is that limit for the trouble itself.
+/// the run may take three times, whatever the trouble was. `most` is that limit for the trouble itself.
 fn gets_over(weather: Weather, most: f64) {
-    let (took, least) = (seconds(weather, 16 << 20), least_seconds());
-    assert!(took[1] < 3.5 * least[1], "the pace has collapsed: {took:.2?} s against at least {least:.2?}");
+    let (took, least) = (seconds(weather), least_seconds());
+    assert!(took[1] < 3.0 * least[1], "the pace has collapsed: {took:.2?} s against at least {least:.2?}");
     assert!(
         took[0] < most * least[0],
         "the trouble made it crawl: {took:.2?} s against at least {least:.2?}"
@@ -192,17 +192,17 @@ fn gets_over(weather: Weather, most: f64) {
 
 #[test]
 fn the_least_budget_costs_a_calm_run_little() {
-    gets_over(Weather::Calm, 4.0);
+    gets_over(Weather::Calm, 3.0);
 }
 
 #[test]
 fn a_run_gets_over_a_move_of_all_its_tiles() {
-    gets_over(Weather::Moves, 8.0);
+    gets_over(Weather::Moves, 5.0);
 }
 
 #[test]
 fn a_run_gets_over_a_recovery() {
-    gets_over(Weather::Recovery, 12.0);
+    gets_over(Weather::Recovery, 8.0);
 }
 
 #[test]
@@ -218,9 +218,4 @@ fn a_run_gets_over_a_storm_of_short_delays() {
 #[test]
 fn a_run_gets_over_a_hub() {
     gets_over(Weather::Hub, 35.0);
-}
-
-#[test]
-fn roomy() {
-    seconds(Weather::Calm, 512 << 20);
 }

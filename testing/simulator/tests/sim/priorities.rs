@@ -148,9 +148,9 @@ fn a_loading_worker_whose_run_goes_back_to_the_queue_soon_gives_up_its_memory() 
     struct Watcher {
         now: Duration,
         has_loaded: bool,
-        /// The low run, once it is loading, and the last time that it was said to be before the other had run for a while.
         low: Option<RunId>,
         other_since: Option<Duration>,
+        /// For how long since then the low run has been said to be loading.
         overlap: Duration,
     }
     impl Script for Watcher {
@@ -193,6 +193,10 @@ fn a_loading_worker_whose_run_goes_back_to_the_queue_soon_gives_up_its_memory() 
         plan.cluster.work_time = Duration::from_millis(1);
         let mut watcher = Watcher::default();
         finish(plan, &mut watcher);
-        println!("seed {seed}: {:?} {:?}", watcher.overlap, watcher.other_since);
+        assert!(
+            watcher.overlap < Duration::from_secs(5),
+            "it stayed for {:?} in seed {seed}",
+            watcher.overlap
+        );
     }
 }
