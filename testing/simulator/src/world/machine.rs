@@ -132,6 +132,7 @@ impl World<'_> {
         let build = machine.installed_build(self.now);
         let config = AgentConfig {
             chassis: self.script.chassis_of(id) as u128,
+            store: None,
             core_set: None,
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),
@@ -150,7 +151,7 @@ impl World<'_> {
             budget_bytes: self.script.agent_budget(),
             changes_in_record: self.plan.changes_in_record(),
             keep: None,
-            hold: || None,
+            hold: || crate::script::HOLD.get(),
         };
         (machine.incarnation, machine.lives) = (config.incarnation, machine.lives + 1);
         if machine.lives > 1 {
