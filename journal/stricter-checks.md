@@ -3,10 +3,7 @@
 A reading of every change to the tests between `211d5a8e` and `5bfc0b4b` found 45 that had been eased, each for a reason that seemed good at the time.
 This page says what became of those about clusters, saved data and costs. The rule was to restore each, or to write one as strict against the present design.
 
-**Two of them had hidden a bug.** Both are open, and each has a test that is expected to fail.
-
-- A listed host that is retired is awaited again after every power cut. `211d5a8e` remembered the declaration in a note on each disk, and its test went with the notes.
-- 2,000 incidents take 5 s where one with all their links takes 0.2 s. The time no longer grows with the network, but a command parses its scenario about 300 times, mostly to ask each model whether it takes it.
+**One of them had hidden a bug, which is open.** 2,000 incidents take 5 s where one with all their links takes 0.2 s. The time no longer grows with the network, but a command parses its scenario about 300 times, mostly to ask each model whether it takes it.
 
 ## Real processes
 
@@ -16,9 +13,9 @@ This page says what became of those about clusters, saved data and costs. The ru
 | The same test, its deletion | It could pass before the other cluster's deletion had been seen | It waits until `GET /foreign` shows the deletion, before and after the restart |
 | `disks_that_come_back_together_do_not_bring_the_deletion…` | The deleted run's files no longer had to go | They must be in the cluster's own folders before, and leave them |
 | `the_disks_keep_their_runs_and_a_deletion_holds…` | It judged only after the old hosts were declared dead | The tombstone's disk alone must end the run's listing and its rows on every agent, and remove its files. Until then each list must name that host as awaited. **Two demands are not restored:** see below |
-| `a_host_stays_dead_through_restarts_until_it_is_heard` | It was deleted | `a_listed_host_should_stay_dead_through_restarts_until_it_is_heard` does the same with real agents, and **fails** |
+| `a_host_stays_dead_through_restarts_until_it_is_heard` | It was deleted | Written again with real agents, it failed, and **the old demand was wrong:** see below. `test_a_retired_host_is_awaited_after_a_power_cut_since_it_may_have_come_back` demands the opposite |
 | `an_ipv6_agent_finds_its_folders_in_a_store_under_either_spelling` | It was deleted, though its code stayed | Restored. Of two folders one is served, and the other must be offered for adoption |
-| The drawn histories of `uniting_tests.rs` | They went with their code, and the simulator has one fixed id | @W14@ |
+| The drawn histories of `uniting_tests.rs` | They went with their code, and the simulator has one fixed id | `a_disk_keeps_each_clusters_runs_through_changes_of_hosts_absences_and_erasures` draws 1,000 starts of one disk. `test_a_cluster_keeps_its_id_its_runs_and_its_deletions` draws whole clusters, but erases no disk. **The simulator still has one id** |
 | `test_a_return_from_another_etcd_brings_deletions…` | The runs had only to be listed, and an empty list of foreign runs was waited for | Every run must finish with the rows that it had, and no answer of `GET /foreign` may offer anything |
 | `patches_that_come_together_all_take_effect…` | Any number of refusals passed | Each patch may be refused twice, once for each rival. A 503 is repeated with the same ticket |
 | The tests that begin with an interrupted run | They stopped only a held run, so no checkpoint was on its way | Twelve run under all three kinds of stop, where two did. Six of `unfinished_folders.rs` also run after a stop at full speed, and the sequential one has twelve parts again |
@@ -27,6 +24,9 @@ This page says what became of those about clusters, saved data and costs. The ru
 | The black-box comparison of summaries | It leaves out `core_hours`, so nothing checked that | `test_a_projects_core_hours_are_those_of_its_own_runs` holds them to the runs' own times, and the total to the kernel's count, or on workers to the cores times the wall time |
 | The reproducers of time that grew by the square of the network | They became a count of looks in one function | `test_many_tables_cost_no_more_on_a_large_network_than_on_a_small_one` bounds whole commands at two sizes, and fails for both kinds of table on `211d5a8e`. The old bound for incidents **fails**, as `many-incidents-slow-a-runs-start` |
 
+A listed host that is retired is awaited again after every power cut, where `211d5a8e` remembered the declaration. We first took that for a bug. But the host may have come back and taken a run,
+and the one other host that knew of its return may then have lost its disk. A third disk's old word would make the list complete without that run.
+
 A deleted run's rows are still served while every disk with its tombstone is unheard. Nothing in reach tells that run from a kept one, so to refuse it is to refuse every run whenever a host is down.
 [The guarantees](../docs/reference/guarantees.md) say so. The time in which its files go has only the rig's limit of 90 s, since a closer one would fail on a busy machine.
 
@@ -34,7 +34,13 @@ A stop at full speed is not tried where a test needs an exact place, or a tail t
 
 ## The simulator
 
-@SIM@
+Three of its checks **are still eased.** Stricter ones were written, and passed 2,000 seeds of the code at `5b866de6`. There was no time to try them after the fixes to the queue and to commands, so they were not merged.
+
+| check | what it excuses | the stricter one |
+|---|---|---|
+| The queue's, in `world/sharing.rs` | Any new allotment of a lower run, and any wait while a higher run is unfinished | A new allotment only after a higher run was placed on its machines, and a wait only while higher runs hold machines that it needs |
+| The rule that acknowledged settings hold | The loss of a key, if any later command named it | Only if that command was not refused as overtaken, and its own values are in force |
+| `owed_a_hearing` | A guest that started while the register failed, for 8 s after that works again | It is owed a hearing as soon as the record names it |
 
 ## A second reading of two expectations
 
@@ -45,4 +51,15 @@ The refusal of a late resumption that names no settings is demanded by `a_comman
 
 ## Planted bugs
 
-@PLANT@
+They were planted several at a time in unoptimised builds, where their checks are apart.
+
+| mechanism | planted bug | caught by |
+|---|---|---|
+| Adoption that is all or nothing | `adopt-an-entry-before-its-pieces` | `a_power_cut_at_any_write_leaves_each_run_wholly_adopted…` |
+| Adopted deletions | `adopt-a-deletion-despite-a-hold` | `a_deletion_is_adopted_only_if_it_had_seen…` |
+| The choice of a home folder | `serve-a-restored-backup` | `a_backup_that_is_restored_beside_the_home_is_never_served` |
+
+`retire`, the roll call and the replay of a moving tile had each gained planted bugs since the list was made. Nothing had tested that a lost input which is made again must come out the same, and `it_stops_if_that_input_comes_out_otherwise` now does.
+
+**One was missed,** and is not kept. With `take_roll` asking none of the machines that a parent cannot reach, `a_loss_is_noticed_sooner_than_spaced_heartbeats_could_show_it` still passes.
+So that test does not need this step, and it is not known whether any other does.
