@@ -2,8 +2,8 @@
 
 import csv
 import json
-import os
 import math
+import os
 import random
 import re
 import shutil
@@ -13,6 +13,7 @@ from html.parser import HTMLParser
 from pathlib import Path
 
 import appraisal_oracle
+import office as plain
 import pandas as pd
 import pytest
 import tidewarp
@@ -276,6 +277,7 @@ MISTAKES = [
     ("costs.csv", r"(?s)\A.*", "project,level,year,capital,maintenance,life_years\n007,Low,2029,6,,50\n007,High,2029,9,,50\n", "one estimate"),
     ("costs.csv", r"\Z", "007,2029,60,,\n007,2032,40,,\n007,2033,40,,\n", "spends 80 from 2032 to 2033"),
     ("values.csv", r"\A", "Running costs in cents\n", "the title above the heading says `cents`"),
+    ("costs.csv", r"(?s)\A.*", "project,item,year,capital,maintenance,life_years\n007,High Street,2029,6,,\n007,Low bridge,2029,2,,\n007,Provisional sum,2029,1,,\n007,Total project capital cost,2029,9,,\n", "costs.csv:5: this row is called a total"),
     ("costs.csv", "6000000", "NA", "capital is `NA`, which may mean that it is not known"),
     ("costs.csv", r"\Z", "007,2029,,,\n", "costs.csv:5: this row has neither capital nor maintenance"),
     ("costs.csv", r"\Z", "007,2029,,4000,\n", "no row gives the capital of `007`"),
@@ -329,6 +331,18 @@ def test_maintenance_that_replaces_another_items_is_remarked_on(office):
         write_csv("costs.csv", "project,year,capital,maintenance,life_years", [(BRIDGE, 2028, 6e6, 3e4, 50), (BRIDGE, 2029, 3e6, upkeep, 50)])
         said = str(tidewarp.appraise("appraisal.toml", out=name).summary)
         assert ("takes the place of that for 2028" in said) == (name == "parts")
+
+
+def test_a_split_road_keeps_its_crash_rate():
+    plain.write_network([("a", 0, 0, 1), ("b", 4000, 0, 2)], [("road", "a", "b", 4000, 60, 1800, 2, 0)])
+    plain.write_trips("net/demand.csv", {(1, 2): 100})
+    halves = [f"[[add]]\nid = '{a}{b}'\nfrom = '{a}'\nto = '{b}'\nlength_m = 2000\nspeed_kph = 60" for a, b in ["am", "mb"]]
+    split = plain.write("split.toml", "[[close]]", "links = ['road']", "[[node]]", "id = 'm'", "x = 2000", "y = 0", *halves)
+    tidewarp.compare(plain.study(period="07:00-08:00"), split, "out", seeds=2, sequential=True, progress=False)
+    plain.appraise("out", ["split"])
+    plain.write("office/link_types.csv", "link_id,facility_type", "road,freeway")
+    replace_in("office/crashes.csv", r"\Z", "freeway,injury,0.1,150000\n")
+    assert tidewarp.appraise("office/appraisal.toml", "typed").projects().pv_crashes[0] == pytest.approx(0, abs=0.01)
 
 
 def test_a_road_that_others_have_built_may_be_resurfaced(office):

@@ -147,6 +147,29 @@ fn a_project_lifts_the_tolls_bans_and_closures_that_were_imported() {
 }
 
 #[test]
+fn an_edit_of_a_road_that_the_project_splits_is_for_its_pieces() {
+    let rig = fork(3000, 100);
+    rig.import("");
+    rig.assign("", "study");
+    let half = |id, from, to| {
+        format!("[[add]]\nid = '{id}'\nfrom = '{from}'\nto = '{to}'\nlength_m = 1500\nspeed_kph = 60\n")
+    };
+    let split = format!(
+        "[[close]]\nlinks = ['main']\n[[node]]\nid = 'new'\nx = 3500\ny = 0\n{}{}",
+        half("west", "2", "new"),
+        half("east", "new", "3")
+    );
+    for (edit, seconds) in
+        [("[[change]]\nspeed_kph = 120", 90.0), ("[[close]]\nfrom = '06:00'\nto = '10:00'", -72.0)]
+    {
+        let verdict = rig.judge(&format!("{split}{edit}\nlinks = ['main']"));
+        assert_near(&verdict["vehicle_hours_saved"]["mean"], 100.0 * seconds / 3600.0, 0.05);
+    }
+    rig.write("toll.toml", &format!("{split}[[toll]]\nlinks = ['main']\nprice = 1"));
+    rig.start("compare study --project toll.toml --out tolled").exits_with(2).says("\"west\", \"east\"");
+}
+
+#[test]
 fn a_plans_first_turn_can_be_banned_though_its_first_link_is_not_driven() {
     let nodes =
         [("a", [0, 0]), ("b", [500, 0]), ("c", [1000, 0]), ("d", [750, 400])].map(|(id, at)| (id.into(), at));

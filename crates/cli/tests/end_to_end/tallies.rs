@@ -284,6 +284,7 @@ fn a_calibration_gives_one_demand_however_often_a_road_was_counted() {
     for (out, of_a) in [
         ("days", "a,car,1,1150 a,car,2,1200 a,car,3,1250 a,car,4,1200 a,truck,1,150"),
         ("dead", "a,car,1,1150 a,car,2,0 a,car,3,1250 a,truck,1,150"),
+        ("mostly-dead", "a,car,1,1200 a,car,2,0 a,car,3,7 a,car,4,0 a,truck,1,150"),
         ("all", "a,car,1,1200 a,truck,1,150 a,all,1,1350"),
     ] {
         let cars = adjusted(out, of_a);
@@ -313,6 +314,8 @@ fn a_road_is_counted_once_whatever_its_days_stations_and_classes_are_called() {
     let classes = "pedal_cycles,two_wheeled_motor_vehicles,cars_and_taxis,LGVs,all_HGVs,all_motor_vehicles";
     for (number, (table, is_asked_about)) in [
         ("link_id,date,count\na,2031-03-05,380\na,2031-03-06,420\na,Total,800".to_owned(), false),
+        ("link_id,day,count\na,Tue,380\na,Wed,420\na,All days,800".into(), false),
+        ("link_id,day,count\na,Tue,380\na,Wed,420\na,,800".into(), false),
         ("link_id,station,count\na,12_EB,250\na,12_WB,150".into(), true),
         (format!("link_id,{classes}\na,9,4,336,40,20,400"), true),
         ("link_id,Tue,Wed,Thu,Average\na,380,430,390,400".into(), true),

@@ -57,10 +57,11 @@ impl Travel {
         for link in roads.links() {
             let number = link.id as usize;
             links.resize(links.len().max(number + 1), Link::default());
+            let (id, imported) = (roads.link_id(link.id), types.as_ref().and_then(|types| types.get(number)));
+            let imported = imported.map_or("", String::as_str);
             let facility_type =
-                types.as_ref().and_then(|types| types.get(number)).cloned().unwrap_or_default();
-            links[number] =
-                Link { id: roads.link_id(link.id), facility_type, length_m: link.length_m.into() };
+                inputs.crashes.as_ref().map_or(imported, |it| it.type_of(&id, imported)).into();
+            links[number] = Link { id, facility_type, length_m: link.length_m.into() };
         }
         let speeds = || Rows::read(folder, SPEED_SUMS, ["class", "distance_dm", "travel_ms"]);
         // A ranking of a generated city has these two tables, with no rows.
@@ -96,7 +97,8 @@ impl Travel {
                 .map(|it| (&it.link_id, it.length_m.into()))
                 .or(before.map(|it| (&it.id, it.length_m)))?;
             let metres = base as f64 * before.map_or(0.0, |it| it.length_m) - project as f64 * length_m;
-            Some(LinkSaving { seed, id, facility_type: before.map_or("", |it| &it.facility_type), metres })
+            let road = before.or_else(|| self.links.get(after?.piece_of? as usize));
+            Some(LinkSaving { seed, id, facility_type: road.map_or("", |it| &it.facility_type), metres })
         };
         self.volumes.of(judgement)?.iter().map(saving).collect()
     }

@@ -19,10 +19,18 @@ pub struct ChangedLink {
     pub street: String,
     pub length_m: f32,
     pub change: String,
+    /// The number of the link that the project has split, if it is a piece of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub piece_of: Option<u32>,
 }
 
 /// `flow_factor` is what a sample's capacities were multiplied by.
-pub fn describe(changes: &Changes, roads: &Roads, flow_factor: f64) -> Vec<ChangedLink> {
+pub fn describe(
+    changes: &Changes,
+    roads: &Roads,
+    flow_factor: f64,
+    piece_of: impl Fn(u32) -> Option<u32>,
+) -> Vec<ChangedLink> {
     let mut touched = roads.rules.clone();
     touched.retain(|link| changes.contains_key(&link));
     let describe = |(&link, after): (&u32, &LinkChange)| {
@@ -41,6 +49,7 @@ pub fn describe(changes: &Changes, roads: &Roads, flow_factor: f64) -> Vec<Chang
             street: roads.street(link).into(),
             length_m: after.length_m,
             change: if words.is_empty() { "left as it was".into() } else { words.join("; ") },
+            piece_of: piece_of(link),
         }
     };
     changes.iter().map(describe).collect()

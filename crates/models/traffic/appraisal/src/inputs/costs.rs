@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tidewarp_import::{InputError, Located, Place, Table};
 
-use super::other_columns::Estimates;
+use super::other_columns::{Estimates, may_be_a_total};
 use super::{each_row, name_in, year_in};
 use crate::Warnings;
 use crate::series::Year;
@@ -31,6 +31,7 @@ pub struct Cost {
     pub capital: f64,
     /// Whether that was written, if only as 0.
     states_capital: bool,
+    may_be_a_total: bool,
     /// A yearly sum, which holds until a later row gives another. It is negative if the project saves upkeep.
     pub maintenance: Option<f64>,
     pub life_years: Option<f64>,
@@ -68,6 +69,7 @@ impl Costs {
                 year: year_in(row, year)?,
                 capital: row.amount_in(capital)?.unwrap_or(0.0),
                 states_capital: row.text(capital).is_some(),
+                may_be_a_total: may_be_a_total(row),
                 maintenance: row.number_in(maintenance)?,
                 life_years: row.amount_in(life)?.filter(|&years| years > 0.0),
             };
@@ -90,12 +92,28 @@ impl Costs {
                     .clone()
                     .error(format!("no row gives the capital of `{name}`"), UNKNOWN_FIX));
             }
+            check_totals(costs)?;
             check_lives(costs)?;
             check_zeros(costs, opening_year)?;
             check_built(name, costs, opening_year)?;
         }
         Ok(Self(projects))
     }
+}
+
+fn check_totals(costs: &[Cost]) -> Result<(), InputError> {
+    for total in costs.iter().filter(|it| it.may_be_a_total && it.capital > 0.0) {
+        let parts = || costs.iter().filter(|it| !it.may_be_a_total);
+        let sums: [f64; 3] = [total.year..=total.year, Year::MIN..=total.year, Year::MIN..=Year::MAX]
+            .map(|years| parts().filter(|it| years.contains(&it.year)).map(|it| it.capital).sum());
+        if sums.iter().any(|sum| (sum / total.capital - 1.0).abs() < 0.005) {
+            return Err(total.place.clone().error(
+                "this row is called a total, and its capital is the sum of others",
+                "delete this total, since rows are added up; or if it is none, call it otherwise",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A life counts only beside its capital.

@@ -10,6 +10,8 @@ use super::{Count, Flow, grouped};
 
 /// Of three days or more, one that is so many times the middle one or less by as much is put down to its detector.
 const ODD_DAY: f64 = 1.5;
+/// So is one with only a few vehicles, that are no more than this part of the busiest day's.
+const DEAD_DAY: f64 = 0.05;
 /// So many vehicles are chance, on a quiet road.
 const CHANCE: f64 = 20.0;
 /// A count of all vehicles may have a few that are of no class.
@@ -47,12 +49,14 @@ pub fn settle(counts: &mut [Count], all: Classes) {
 fn without_odd_days(rows: Vec<&Flow>) -> impl Iterator<Item = &Flow> {
     grouped(rows, |flow| (flow.count.times().start, flow.count.times().end)).flat_map(|mut days| {
         days.sort_by(|one, other| one.count.vehicles.total_cmp(&other.count.vehicles));
+        // A detector may be dead for most of the days.
+        let most = days[days.len() - 1].count.vehicles;
+        days.retain(|day| most <= CHANCE || day.count.vehicles > (DEAD_DAY * most).min(CHANCE));
         let trust = |days: &[&Flow]| days.iter().map(|day| day.count.days).sum::<f64>();
         let middle = (1..days.len()).rfind(|&at| trust(&days[..at]) <= trust(&days[at..])).unwrap_or(0);
         let (middle, are_few) = (days[middle].count.vehicles, days.len() < 3);
         let usual = middle / ODD_DAY - CHANCE..=middle * ODD_DAY + CHANCE;
-        // Of two days, only one with no vehicles at all is known to be the wrong one.
-        days.retain(|day| usual.contains(&day.count.vehicles) || (are_few && day.count.vehicles > 0.0));
+        days.retain(|day| are_few || usual.contains(&day.count.vehicles));
         days
     })
 }

@@ -46,10 +46,21 @@ pub fn occasions(
 pub fn leave_out_totals(table: &Table, columns: &Columns, rows: &mut Vec<Row>) -> Option<String> {
     let before = rows.len();
     for Occasion { other, .. } in occasions(table, columns, rows) {
-        let is_a_total = |row: &Row| {
-            words_of(&row.others[other]).iter().any(|word| lists("whole road", word) || word == "subtotal")
-        };
         let subject = |row: &Row| (row.subject(), row.lane.clone());
+        let mut sums = HashMap::<_, (f64, usize)>::new();
+        for row in rows.iter() {
+            let (sum, count) = sums.entry(subject(row)).or_default();
+            (*sum, *count) = (*sum + row.vehicles.unwrap_or(0.0), *count + 1);
+        }
+        let is_a_total = |row: &Row| {
+            let (words, (sum, count)) = (words_of(&row.others[other]), sums[&subject(row)]);
+            // These may as well be a mean, or a day that nobody noted.
+            let may_be = words
+                .first()
+                .is_none_or(|word| ["all", "overall", "combined", "both"].contains(&word.as_str()));
+            words.iter().any(|word| lists("whole road", word) || word == "subtotal")
+                || may_be && count > 2 && row.vehicles.is_some_and(|own| (2.0 * own - sum).abs() <= 1.0)
+        };
         let with_parts = HashSet::<_>::from_iter(rows.iter().filter(|row| !is_a_total(row)).map(subject));
         rows.retain(|row| !is_a_total(row) || !with_parts.contains(&subject(row)));
     }

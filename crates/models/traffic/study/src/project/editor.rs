@@ -259,6 +259,20 @@ impl<'a> Editor<'a> {
         }
     }
 
+    /// The same, with the pieces of a road that the project splits in place of that.
+    pub fn open_links_of(&self, table: &Setting) -> Result<Vec<Link>, ScenarioError> {
+        let mut seen = HashSet::new();
+        let open = self.links_of(table)?.into_iter().flat_map(|link| match self.pieces_of(&link) {
+            pieces if pieces.is_empty() => vec![link],
+            pieces => pieces,
+        });
+        Ok(open.filter(|link| seen.insert(link.id)).collect())
+    }
+
+    pub fn pieces_of(&self, road: &Link) -> Vec<Link> {
+        self.pieces.iter().filter(|(_, piece)| piece.of.id == road.id).map(|(&id, _)| self.link(id)).collect()
+    }
+
     pub fn find_node(&self, id: &str) -> Option<LpId> {
         (0..self.roads.intersections + self.added_nodes.len() as u32).find(|&lp| self.node_id(lp) == id)
     }

@@ -17,17 +17,19 @@ pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
     if table.get("lift").or(false).flag()? {
         return reopen(editor, table);
     }
-    for link in editor.links_of(table)? {
-        match hours(table)? {
-            Hours::ALWAYS => editor.change(&link).closed = true,
-            hours => editor.rules_of(&link).variations.push(Variation::closure(link.id, hours)),
+    match hours(table)? {
+        Hours::ALWAYS => editor.links_of(table)?.iter().for_each(|link| editor.change(link).closed = true),
+        hours => {
+            for link in editor.open_links_of(table)? {
+                editor.rules_of(&link).variations.push(Variation::closure(link.id, hours));
+            }
         }
     }
     Ok(())
 }
 
 fn reopen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
-    for link in editor.links_of(table)? {
+    for link in editor.open_links_of(table)? {
         let is_closure = |variation: &Variation| variation.link == link.id && variation.capacity == 0.0;
         let (id, variations) = (editor.link_id(&link), &mut editor.rules_of(&link).variations);
         if !variations.iter().any(is_closure) {
@@ -39,7 +41,7 @@ fn reopen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
 }
 
 pub fn widen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
-    let links = editor.links_of(table)?;
+    let links = editor.open_links_of(table)?;
     let general = links.iter().copied().filter(|link| !editor.comes_with_its_road(link, &links)).collect();
     edit_links(editor, (table, hours(table)?), general, |_, link| {
         let lanes = f64::from(link.lanes) + table.get("lanes").or(1).number(-100.0..=100.0)?;
@@ -62,7 +64,7 @@ pub fn change(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError>
             table.error("expected speed_kph, speed_mph, speed_factor, capacity, capacity_factor or lanes")
         );
     }
-    let links = editor.links_of(table)?;
+    let links = editor.open_links_of(table)?;
     if (lanes.is_some() || table.get("capacity").optional().is_some())
         && let Some(link) = links.iter().find(|link| editor.comes_with_its_road(link, &links))
     {

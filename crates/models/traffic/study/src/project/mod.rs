@@ -126,7 +126,12 @@ impl Project {
         let mut editor = Editor::new(&roads, guessed, trusts_lengths, factors);
         for (kind, ..) in TABLES {
             let mut own = edits.iter().filter(|it| it.0 == kind);
-            own.try_for_each(|(_, edit, table)| edit(&mut editor, table))?;
+            own.try_for_each(|(_, edit, table)| {
+                if ["toll", "toll_road", "ban"].contains(&kind) {
+                    splits::refuse_whole_roads(&editor, table)?;
+                }
+                edit(&mut editor, table)
+            })?;
             match kind {
                 "node" => splits::find(&mut editor, &root)?,
                 "add" => {
@@ -158,14 +163,16 @@ impl Project {
             .chain(toll_roads::unpriced_beside_one(&editor))
             .chain(editor.doubts.take())
             .collect();
+        let pieces = std::mem::take(&mut editor.pieces);
         let changes = editor.finish();
+        let piece_of = |link| pieces.get(&link).map(|piece| piece.of.id);
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
         let ends = edits.iter().filter_map(|(.., table)| figures::hours(table).ok()).map(|hours| hours.to);
         Ok(Self {
             last_hour: ends.filter(|&to| to < u32::MAX).max().unwrap_or(0).into(),
             name,
             cost,
-            changed_links: changed_links::describe(&changes, &roads, factors[0]),
+            changed_links: changed_links::describe(&changes, &roads, factors[0], piece_of),
             connected_trips: connections::connected_trips(scenario, &changes)?,
             changes,
             confirmed,

@@ -42,7 +42,7 @@ pub fn restrict(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioErro
             );
         }
     };
-    let (hours, links) = (hours(table)?, editor.links_of(table)?);
+    let (hours, links) = (hours(table)?, editor.open_links_of(table)?);
     for link in &links {
         // Lanes stay reserved unless they are named, and a ban of every class marks the hours in which they are not there.
         let (stays, is_reserved) = (editor.comes_with_its_road(link, &links), editor.is_reserved(link));

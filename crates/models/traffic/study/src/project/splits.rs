@@ -122,6 +122,22 @@ fn ways_along(editor: &Editor, link: &Link, added: &[Added]) -> Vec<Vec<Added>> 
     ways
 }
 
+/// A price or a turn cannot just be repeated on each piece, so its table must name them.
+pub fn refuse_whole_roads(editor: &Editor, table: &Setting) -> Result<(), ScenarioError> {
+    for road in if editor.pieces.is_empty() { Vec::new() } else { editor.links_of(table).unwrap_or_default() }
+    {
+        let pieces =
+            Vec::from_iter(editor.pieces_of(&road).iter().map(|it| format!("{:?}", editor.link_id(it))));
+        if !pieces.is_empty() {
+            let (id, pieces) = (editor.link_id(&road), pieces.join(", "));
+            return Err(table.error(format!(
+                "the project splits {id:?}; expected `links` with its pieces in its place: {pieces}"
+            )));
+        }
+    }
+    Ok(())
+}
+
 fn bear_on(rules: &Rules, link: u32) -> bool {
     rules.turns().any(|turn| turn.contains(&link))
         || rules.tolls.iter().any(|it| it.link == link)
