@@ -23,9 +23,9 @@ COMMANDS = {
 }
 
 
-def runs(folder):
+def runs(folder, key="digest"):
     record = folder / "chain-record.json"
-    return {run["name"]: run["digest"] for run in json.loads(record.read_text())["runs"]} if record.exists() else {}
+    return {run["name"]: run[key] for run in json.loads(record.read_text())["runs"]} if record.exists() else {}
 
 
 @pytest.fixture(params=COMMANDS)
@@ -77,11 +77,14 @@ def test_work_outlives_a_shutdown_of_every_agent_and_then_deadlines(site, work):
     time.sleep(0.5)
     cluster.start()
     # Eighteen deadlines, of 189 s in all, are enough unless other programs take the cores. Each further one must add a run.
-    # A ranking has its audits to make too, so the limit is twice that.
-    limit = Limit(2 * sum(range(2, 20)))
+    limit = Limit(sum(range(2, 20)))
     for seconds in itertools.count(2):
-        before = len(runs(site.folder / "out"))
-        assert site.run("resume", "out", "--deadline", f"{min(seconds, 19)}s", code=None).returncode in (0, 3)
+        finished = runs(site.folder / "out", "id")
+        before = len(finished)
+        ended = site.run("resume", "out", "--deadline", f"{min(seconds, 19)}s", code=None)
+        assert ended.returncode in (0, 3)
+        # A run that is made twice gets another id, or else the command says that its tables are made again.
+        assert finished.items() <= runs(site.folder / "out", "id").items() and "made again" not in ended.stderr, ended.stderr
         if json.loads(site.run("status", "out", "--json").stdout)["state"] == "finished":
             break
         has_time, has_added = not limit.has_run_out(), len(runs(site.folder / "out")) > before
@@ -150,6 +153,28 @@ def test_keep_spares_an_earlier_releases_study_until_it_has_finished_and_no_othe
     assert runs(out) == runs(site.folder / "right")
     site.run("resume", "done", "--no-report")
     until("the deletion of the finished studies' runs", lambda: not cluster.states())
+
+
+def test_an_earlier_releases_client_is_refused_early_and_its_salvaged_runs_are_not_called_wrong(site):
+    earlier = release("211d5a8e")
+    site.run("example", "town", program=earlier)
+    cluster = site.cluster([0, 1], program=earlier).start()
+    words = ["assign", "town/scenario.toml", "--gap", 0, "--iterations", 2, "--no-report", "--cluster", cluster.url()]
+    site.run(*words, "--keep-iterations", "--out", "old", program=earlier)
+    cluster.kill()
+    codes = {}
+    for run in json.loads((site.folder / "old/chain-record.json").read_text())["runs"]:
+        site.run("salvage", "d0", "d1", "--run", run["id"], "--out", run["name"])
+        codes[run["name"]] = site.run("verify", run["name"], code=None).returncode
+    assert set(codes.values()) == {0, 1} and codes["final"] == 0, codes
+    next((site.folder / "002-admission/plans").iterdir()).write_text("decayed")
+    site.run("verify", "002-admission", code=4)
+
+    site.cluster([0, 1]).start()
+    assert "upgrade the program" in site.run(*words, "--out", "out", program=earlier, code=2).stderr
+    assert list(runs(site.folder / "out")) == ["first-plans", "001-loading"]
+    site.run("resume", "out", "--no-report")
+    site.run("verify", "out")
 
 
 def test_a_copy_of_an_earlier_releases_study_leaves_the_originals_runs(site, earlier):
