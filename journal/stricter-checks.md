@@ -34,13 +34,16 @@ A stop at full speed is not tried where a test needs an exact place, or a tail t
 
 ## The simulator
 
-Three of its checks **are still eased.** Stricter ones were written, and passed 2,000 seeds of the code at `5b866de6`. There was no time to try them after the fixes to the queue and to commands, so they were not merged.
+Three of its checks **are still eased.** Stricter ones were written, and passed 2,000 seeds and all but one of the simulator's tests at `5b866de6`. There was no time to try them after the fixes to the queue and to commands, so they were not merged.
 
 | check | what it excuses | the stricter one |
 |---|---|---|
 | The queue's, in `world/sharing.rs` | Any new allotment of a lower run, and any wait while a higher run is unfinished | A new allotment only after a higher run was placed on its machines, and a wait only while higher runs hold machines that it needs |
 | The rule that acknowledged settings hold | The loss of a key, if any later command named it | Only if that command was not refused as overtaken, and its own values are in force |
 | `owed_a_hearing` | A guest that started while the register failed, for 8 s after that works again | It is owed a hearing as soon as the record names it |
+
+The last fails the kept case `guest-returns-under-an-unknown-record`: just after a coordinator takes office, a list omits a run and does not say that it is incomplete, though the record names the guest that has it.
+Whether the check or the product is wrong there is not known.
 
 ## A second reading of two expectations
 
@@ -55,11 +58,16 @@ They were planted several at a time in unoptimised builds, where their checks ar
 
 | mechanism | planted bug | caught by |
 |---|---|---|
-| Adoption that is all or nothing | `adopt-an-entry-before-its-pieces` | `a_power_cut_at_any_write_leaves_each_run_wholly_adopted…` |
+| Adoption that is all or nothing | `adopt-an-entry-before-its-pieces`, `forget-an-adoption-under-way` | `a_power_cut_at_any_write_leaves_each_run_wholly_adopted…` |
 | Adopted deletions | `adopt-a-deletion-despite-a-hold` | `a_deletion_is_adopted_only_if_it_had_seen…` |
-| The choice of a home folder | `serve-a-restored-backup` | `a_backup_that_is_restored_beside_the_home_is_never_served` |
+| Reminders | `adopt-a-deletion-despite-a-reminder` | `a_command_that_changes_nothing_keeps_a_run_from_a_deletion…` |
+| The choice of a home folder | `serve-a-restored-backup`, `serve-a-blank-folder`, `miss-an-escaped-folder` | One test each in `saved/tests.rs` |
+| `retire` | `declare-a-living-host-dead` | `a_host_that_still_answers_cannot_be_declared_dead` |
+| | `await-a-retired-machine-again` | `dead_machines_are_shown_and_awaited_until…` |
+| Moving a tile by replay | `leave-an-event-out-of-a-script` | The audit, in `phold_with_massed_ties` |
+| Making lost inputs again | `take-a-remade-run-on-trust` | `it_stops_if_that_input_comes_out_otherwise`, which is new: nothing had tried that comparison |
 
-`retire`, the roll call and the replay of a moving tile had each gained planted bugs since the list was made. Nothing had tested that a lost input which is made again must come out the same, and `it_stops_if_that_input_comes_out_otherwise` now does.
+The roll call already has `call-no-roll` and `ignore-answers-to-the-roll`.
 
-**One was missed,** and is not kept. With `take_roll` asking none of the machines that a parent cannot reach, `a_loss_is_noticed_sooner_than_spaced_heartbeats_could_show_it` still passes.
+**A third for it was missed,** and is not kept. With `take_roll` asking none of the machines that a parent cannot reach, `a_loss_is_noticed_sooner_than_spaced_heartbeats_could_show_it` still passes.
 So that test does not need this step, and it is not known whether any other does.
