@@ -22,4 +22,4 @@ The agent restarts the timeout whenever the word has changed.
 
 ## The cost
 
-Two loads and a store for each event, in a cache line that nothing else writes.
+Two loads and a store for each event, in a cache line that nothing else writes. In test builds on crowded cores the inner loop took 5 to 9% more samples, which is under 3% of a worker's time. The two builds were inlined differently, and no release build has been timed.

@@ -65,6 +65,7 @@ fn complaint_beside(
     workers.poll(now, Arc::new(poll), outbox);
     loop {
         now += TICK;
+        assert!(now < Duration::from_secs(10_000), "it is waited for for ever");
         workers.keep_vigil(now, false, outbox);
         let usages = [(0, usage(now))].into();
         let looks = matches!(outbox.outputs.pop_back(), Some(AgentOutput::LookAtWorkers(_)));

@@ -6,9 +6,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewarp_balance::Move;
+use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_messages::{Broadcast, Message, Poll, ToAgent};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Context, LpId, Model, ModelSpec, Scenario, ScenarioError, Time};
+use tidewarp_phold::Phold;
 use tidewarp_simulator::{Fault, Hop, Mark, Plan, PlannedFault, Script, Subject};
 use tidewarp_worker::Frame;
 
@@ -218,4 +220,31 @@ fn a_run_gets_over_a_storm_of_short_delays() {
 #[test]
 fn a_run_gets_over_a_hub() {
     gets_over(Weather::Hub, 35.0);
+}
+
+#[test]
+fn a_run_outlasts_fast_churn_with_no_pacing() {
+    struct Impatient;
+    impl Script for Impatient {
+        fn note_time(&mut self, now: Duration) {
+            assert!(now < Duration::from_secs(60), "the run crawls");
+        }
+    }
+    let subject = Subject::of::<Phold>(
+        "seed = 4141702140444814451\nphold = { lps = 20, start_events = 4, remote_ppm = 1000000, \
+         lookahead = 2147483648, mean_delay = 17179869184, end = 532575944704 }",
+    );
+    let mut plan = Plan { subject, ..quiet_plan(1) };
+    plan.settings = Settings {
+        workers: Some(4),
+        machines: Some(1),
+        pacing: Pacing::Off,
+        step: Some(1 << 35),
+        churn: 1.0,
+        churn_interval: Duration::from_millis(200),
+        ..plan.settings
+    };
+    (plan.cluster.cores, plan.cluster.latency) = (3, Duration::from_millis(5));
+    plan.cluster.work_time = Duration::from_micros(600);
+    println!("It took {:?}", finish(plan, &mut Impatient).finished_at);
 }

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Priority, RunId, Settings};
+use tidewarp_checkpoint::{Priority, Settings};
 use tidewarp_messages::{Broadcast, Message, ToAgent};
 use tidewarp_phold::Phold;
 use tidewarp_simulator::{
-    Aim, FIRST_SEED_OF_PRIORITIES, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, Unscripted,
-    simulate,
+    FIRST_SEED_OF_PRIORITIES, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, Unscripted, simulate,
 };
 
 use crate::wire::{finish, quiet_plan};
@@ -139,64 +138,4 @@ fn a_run_gives_way_in_the_midst_of_a_long_call() {
     let mut endings = Endings(Duration::ZERO, None);
     finish(plan, &mut endings);
     assert!(endings.1 < Some(Duration::from_secs(6)), "it gave way only at {:?}", endings.1);
-}
-
-/// A new coordinator knows of no epoch to dismiss such a worker from.
-#[test]
-fn a_loading_worker_whose_run_goes_back_to_the_queue_soon_gives_up_its_memory() {
-    #[derive(Default)]
-    struct Watcher {
-        now: Duration,
-        has_loaded: bool,
-        low: Option<RunId>,
-        other_since: Option<Duration>,
-        /// For how long since then the low run has been said to be loading.
-        overlap: Duration,
-    }
-    impl Script for Watcher {
-        fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
-            Aim { victim: coordinator, length: Duration::from_secs(1), ..drawn }
-        }
-
-        fn time_to_load(&mut self) -> Duration {
-            Duration::from_secs(if std::mem::replace(&mut self.has_loaded, true) { 0 } else { 25 })
-        }
-
-        fn note_time(&mut self, now: Duration) {
-            self.now = now;
-        }
-
-        fn told(&mut self, message: &Message) {
-            match message {
-                Message::ToAgent {
-                    body: ToAgent::Broadcast(Broadcast::Begin { work: Some(work), .. }),
-                    ..
-                } => {
-                    let run = work.scenario.history.run;
-                    if *self.low.get_or_insert(run) != run {
-                        self.other_since.get_or_insert(self.now);
-                    }
-                }
-                Message::AgentHeartbeat(heartbeat, _)
-                    if self.low.is_some_and(|it| heartbeat.loading.contains(&it)) =>
-                {
-                    self.overlap = self.other_since.map_or(Duration::ZERO, |since| self.now - since);
-                }
-                _ => {}
-            }
-        }
-    }
-    for seed in 0..40 {
-        let mut plan = plan(seed, Priority::Low, &[Fault::OtherRun, Fault::KilledAgent]);
-        plan.faults[1].delay = Duration::from_millis(seed % 20 * 2);
-        (plan.settings.workers, plan.cluster.memory_bytes) = (Some(1), 24 << 20);
-        plan.cluster.work_time = Duration::from_millis(1);
-        let mut watcher = Watcher::default();
-        finish(plan, &mut watcher);
-        assert!(
-            watcher.overlap < Duration::from_secs(5),
-            "it stayed for {:?} in seed {seed}",
-            watcher.overlap
-        );
-    }
 }

@@ -68,6 +68,8 @@ fn still_host() -> TickingHost<0> {
 struct Driven {
     worker: Worker,
     round: u64,
+    step: Time,
+    slices: u32,
 }
 
 impl Driven {
@@ -88,7 +90,12 @@ impl Driven {
             workers_beside: 0,
             is_wary: false,
         };
-        Self { worker: Worker::new(assignment, &catalog, &mut still_host()).unwrap(), round: 0 }
+        Self {
+            worker: Worker::new(assignment, &catalog, &mut still_host()).unwrap(),
+            round: 0,
+            step: STEP,
+            slices: 0,
+        }
     }
 
     /// Answers a poll, and then works until it must wait.
@@ -102,7 +109,7 @@ impl Driven {
             measure: false,
             was_tick_clear: false,
             stop: None,
-            pace: Pace { step: STEP, window: (window / STEP) as u32, slack: 0 },
+            pace: Pace { step: self.step, window: (window / self.step) as u32, slack: 0 },
             sent_us: 0,
         };
         self.worker.handle_poll(&poll, &mut still_host());
@@ -115,7 +122,9 @@ impl Driven {
     }
 
     fn work(&mut self) {
-        while self.worker.work(&mut still_host()) == Rest::None {}
+        while self.worker.work(&mut still_host()) == Rest::None {
+            self.slices += 1;
+        }
     }
 
     /// Takes the one event that another worker ever sends.
@@ -168,6 +177,9 @@ fn a_short_reach_is_given_up_as_soon_as_there_is_room() {
     }
     driven.round(gvt, WINDOW);
     assert_eq!(driven.worker.position(), gvt + WINDOW);
+    (driven.step, driven.slices) = (WINDOW, 0);
+    driven.round(WINDOW, 2 * WINDOW);
+    assert!(driven.slices < 20, "two long steps took {} slices", driven.slices);
 }
 
 #[test]
