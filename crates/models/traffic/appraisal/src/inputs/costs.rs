@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tidewarp_import::{InputError, Located, Place, Table};
 
-use super::other_columns::Estimates;
+use super::other_columns::{Estimates, may_be_a_total};
 use super::{each_row, name_in, year_in};
 use crate::Warnings;
 use crate::series::Year;
@@ -15,6 +15,9 @@ const LAST_PAYMENTS: f64 = 0.25;
 
 /// A renewal may be paid for so long before the life that it follows has ended.
 const RENEWAL_YEARS: Year = 3;
+
+/// What is spent within so many years is taken for one piece of work.
+const WORK_YEARS: Year = 3;
 
 const UNKNOWN_FIX: &str = "write the capital, or 0 if there is none. If the project has not been costed, delete all its rows, \
                            and it gets benefits but no ratio";
@@ -28,6 +31,7 @@ pub struct Cost {
     pub capital: f64,
     /// Whether that was written, if only as 0.
     states_capital: bool,
+    may_be_a_total: bool,
     /// A yearly sum, which holds until a later row gives another. It is negative if the project saves upkeep.
     pub maintenance: Option<f64>,
     pub life_years: Option<f64>,
@@ -65,6 +69,7 @@ impl Costs {
                 year: year_in(row, year)?,
                 capital: row.amount_in(capital)?.unwrap_or(0.0),
                 states_capital: row.text(capital).is_some(),
+                may_be_a_total: may_be_a_total(row),
                 maintenance: row.number_in(maintenance)?,
                 life_years: row.amount_in(life)?.filter(|&years| years > 0.0),
             };
@@ -87,12 +92,28 @@ impl Costs {
                     .clone()
                     .error(format!("no row gives the capital of `{name}`"), UNKNOWN_FIX));
             }
+            check_totals(costs)?;
             check_lives(costs)?;
             check_zeros(costs, opening_year)?;
             check_built(name, costs, opening_year)?;
         }
         Ok(Self(projects))
     }
+}
+
+fn check_totals(costs: &[Cost]) -> Result<(), InputError> {
+    for total in costs.iter().filter(|it| it.may_be_a_total && it.capital > 0.0) {
+        let parts = || costs.iter().filter(|it| !it.may_be_a_total);
+        let sums: [f64; 3] = [total.year..=total.year, Year::MIN..=total.year, Year::MIN..=Year::MAX]
+            .map(|years| parts().filter(|it| years.contains(&it.year)).map(|it| it.capital).sum());
+        if sums.iter().any(|sum| (sum / total.capital - 1.0).abs() < 0.005) {
+            return Err(total.place.clone().error(
+                "this row is called a total, and its capital is the sum of others",
+                "delete this total, since rows are added up; or if it is none, call it otherwise",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A life counts only beside its capital.
@@ -119,7 +140,14 @@ fn check_built(name: &str, costs: &[Cost], opening_year: Year) -> Result<(), Inp
         return Ok(());
     }
     for rows in later.chunk_by(|one, next| one.year == next.year) {
-        let (year, capital) = (rows[0].year, rows.iter().map(|it| it.capital).sum::<f64>());
+        let year = rows[0].year;
+        let work =
+            Vec::from_iter(later.iter().filter(|it| (year + 1 - WORK_YEARS..=year).contains(&it.year)));
+        let capital = work.iter().map(|it| it.capital).sum::<f64>();
+        let when = match work.iter().find(|it| it.capital > 0.0 && it.year < year) {
+            Some(first) => format!("from {} to {year}", first.year),
+            None => format!("in {year}"),
+        };
         let most = if year == opening_year + 1 { LAST_PAYMENTS * built } else { built };
         let is_renewal =
             by_opening.iter().any(|it| it.years_left(year + RENEWAL_YEARS, opening_year) == Some(0.0));
@@ -127,7 +155,7 @@ fn check_built(name: &str, costs: &[Cost], opening_year: Year) -> Result<(), Inp
             return Err(rows[0].place.clone().error(
                 format!(
                     "`{name}` would have benefits from {opening_year}, before it is built: it has spent {built} by then, \
-                     and spends {capital} in {year}"
+                     and spends {capital} {when}"
                 ),
                 "appraise it apart, with its own opening_year. If this renews earlier capital, give that its life_years",
             ));
