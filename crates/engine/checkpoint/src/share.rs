@@ -65,6 +65,8 @@ pub struct Share {
     /// The copysets of those pieces, and how many the whole manifest has.
     pub own_copysets: BTreeSet<CopysetId>,
     pub copysets: usize,
+    /// A hash of them all. Release 0.7 could leave two manifests with one id and other holders.
+    pub layout: u64,
     /// Of its own pieces.
     pub groups: Vec<Group>,
     /// See [`crate::Owed`].
@@ -90,6 +92,7 @@ impl Share {
     pub fn of(manifest: &Manifest, machine: &Address) -> Self {
         let own = || manifest.kept_pieces().filter(|piece| piece.holders.contains(machine));
         let itself = FileId::Manifest(manifest.run(), manifest.id);
+        let copysets = BTreeSet::from_iter(manifest.kept_pieces().map(CopysetId::of));
         Self {
             manifest: ManifestSummary {
                 has_moved: !manifest.scenario.holders.contains(machine),
@@ -104,7 +107,8 @@ impl Share {
                 .map(|it| it.bytes)
                 .sum(),
             own_copysets: own().map(CopysetId::of).collect(),
-            copysets: BTreeSet::from_iter(manifest.kept_pieces().map(CopysetId::of)).len(),
+            copysets: copysets.len(),
+            layout: copysets.iter().fold(0, |hash, it| hash ^ it.0),
             groups: BTreeSet::from_iter(own().filter_map(PieceRef::group)).into_iter().collect(),
             owed: manifest.owed.checkpoints.iter().map(|it| it.id).collect(),
         }

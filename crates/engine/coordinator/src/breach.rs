@@ -53,12 +53,14 @@ impl Breach {
         let mut facts = Facts { changes_of_machines: roster.detector.changes, files_lost: 0, is_stopped };
         let (mut holders, mut usable, mut copysets) = (BTreeMap::<CopysetId, Vec<_>>::new(), Vec::new(), 1);
         let (mut with_scenario, mut groups, mut fit) = (Vec::new(), BTreeSet::new(), 0);
+        let mut layouts = BTreeSet::new();
         for (machine, heartbeat, holdings) in roster.holdings(entry.run()) {
             if let Some(held) = holdings.and_then(|it| whole(it, entry)) {
                 held.own_copysets
                     .iter()
                     .for_each(|&it| holders.entry(it).or_default().push((machine, heartbeat)));
                 groups.extend(&held.groups);
+                layouts.insert(held.layout);
                 // An offered checkpoint that it does not account for has no known holder.
                 let omits_offer = entry.manifest != entry.saved && !held.owed.contains(&entry.manifest);
                 copysets = held.copysets + usize::from(omits_offer);
@@ -72,7 +74,9 @@ impl Breach {
         }
         let copies = entry.demand.copies as usize;
         let wanted = Spread::of(copies, usable);
-        let fewest = holders.values().map(Vec::len).min().filter(|_| holders.len() == copysets);
+        // Copysets of different layouts do not add up, so only a look through the disks can tell.
+        let are_all_held = holders.len() == copysets && layouts.len() == 1;
+        let fewest = holders.values().map(Vec::len).min().filter(|_| are_all_held);
         let is_met = |holders: &Vec<(_, &AgentHeartbeat)>| {
             let staying = holders.iter().filter(|(_, it)| !it.is_draining()).map(|(_, it)| it.site());
             staying.clone().count() >= copies && Spread::of(copies, staying) >= wanted

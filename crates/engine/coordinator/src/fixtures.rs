@@ -63,6 +63,7 @@ pub fn holdings(manifests: &[Manifest]) -> HoldingsUpdate {
     let held = |it: &Manifest| HeldManifest {
         summary: it.summary(),
         copysets: 0,
+        layout: 0,
         own_copysets: [].into(),
         groups: Vec::new(),
         owed: Vec::new(),

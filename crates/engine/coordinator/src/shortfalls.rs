@@ -89,14 +89,26 @@ mod tests {
 
     /// Every host says that it has these. They are all on one computer unless they `lie_apart`.
     fn tell(coordinator: &mut Coordinator, now: Duration, manifests: &[Manifest], lie_apart: bool) {
-        for (host, chassis) in HOSTS.into_iter().zip(0..) {
+        tell_from(&HOSTS, coordinator, now, manifests, lie_apart)
+    }
+
+    fn tell_from(
+        hosts: &[&str],
+        coordinator: &mut Coordinator,
+        now: Duration,
+        manifests: &[Manifest],
+        lie_apart: bool,
+    ) {
+        for (&host, chassis) in hosts.iter().zip(0..) {
             let mut update: HoldingsUpdate = holdings(&manifests[..manifests.len().min(1)]);
             for (_, held) in &mut update.runs {
                 let describe = |manifest| {
-                    let Share { copysets, own_copysets, groups, .. } = Share::of(manifest, &host.into());
+                    let Share { copysets, own_copysets, groups, layout, .. } =
+                        Share::of(manifest, &host.into());
                     let mut held =
                         holdings(std::slice::from_ref(manifest)).runs.remove(0).1.manifests.remove(0);
                     (held.copysets, held.own_copysets, held.groups) = (copysets, own_copysets, groups);
+                    held.layout = layout;
                     held
                 };
                 held.manifests = manifests.iter().map(describe).collect();
@@ -136,6 +148,24 @@ mod tests {
             assert_eq!(count(&coordinator, LATER), (0, false));
             tell(&mut coordinator, LATER, &Vec::from_iter(is_kept.then_some(last)), true);
             assert_eq!(count(&coordinator, LATER), (usize::from(!is_kept), true));
+        }
+    }
+
+    /// A version has the scenario on one pair and the rest on another. In the second case two pairs have their own versions, and the rest is lost.
+    #[test]
+    fn two_manifests_with_one_id_do_not_pass_for_a_whole_one() {
+        let version = |scenario: [&str; 2], rest: [&str; 2]| {
+            let mut manifest = manifest(1, FINAL);
+            manifest.pieces_mut().for_each(|piece| piece.holders = rest.map(Into::into).into());
+            manifest.scenario.holders = scenario.map(Into::into).into();
+            [manifest]
+        };
+        for (second, short) in [(version(["a", "b"], ["c", "d"]), 0), (version(["c", "d"], ["x", "y"]), 1)] {
+            let (mut coordinator, _) = with_a_finished_run();
+            let first = if short == 0 { second.clone() } else { version(["a", "b"], ["x", "y"]) };
+            tell_from(&["a", "b"], &mut coordinator, LATER, &first, true);
+            tell_from(&["c", "d"], &mut coordinator, LATER, &second, true);
+            assert_eq!(count(&coordinator, LATER).0, short);
         }
     }
 

@@ -102,6 +102,7 @@ impl Run {
         let describe = |share: &Share| HeldManifest {
             summary: share.manifest.clone(),
             copysets: share.copysets,
+            layout: share.layout,
             own_copysets: if is_void || self.bad_file_of(share).is_some() {
                 BTreeSet::new()
             } else {
