@@ -57,6 +57,7 @@ pub fn frames() -> Vec<Vec<u8>> {
             colour: 1,
             clock: 9,
             sent_us: 0,
+            terms: Default::default(),
             events,
             tiles,
             fragment: &[],
