@@ -17,7 +17,7 @@ under the old id. Heartbeats name a manifest by its id, and give only the number
 and one of the other, passed for all three. Faults had destroyed every copy of three parts, and the finish was restated as if it were whole.
 
 Now a manifest is copied only as some disk has it: the checkpoint's own file, or else the one that owes it. The simulator checks each such copy against the first of its id.
-A digest of the holders in each heartbeat would also have told the versions apart, but it changes the messages, and leaves two files under one name.
+Release 0.7 may have left two such versions, so a heartbeat also gives a hash of each manifest's copysets. Where the hashes differ, the coordinator does not add them up, and has the disks looked through.
 
 Seeds 8420002784, 8420003070 and 8420002585, which independent testing drew at `5bfc0b4b`, are this bug too. With only that check added, each shows such a copy before it fails.
 The first left parts on one copy, and the second restated a finish whose parts were lost. They are kept as `altered-manifest-hides-short-parts` and `altered-manifest-hides-lost-parts`.
