@@ -59,4 +59,4 @@ These were at `318c9a8d`, before the three mends above. Seed 9600045806 found tw
 
 - **9600033273 and 9600035288.** After the record is lost, a run is called finished once one disk has its last manifest and every piece is found. That rule is new, and ended a 503 that could last for ever.
   The checker demands that every host in reach has the manifest first, and we have left it so. Its check that every piece was held passes, and no GVT is named.
-- **9600001110 and 9600060171.** A submission is refused for want of room, and a cancel follows in the same instant. A disk then has an entry for the run that no record held. Both fail at `5bfc0b4b` too. The cause is not traced.
+- **9600001110 and 9600060171.** A submission is refused for want of room, and a cancel follows in the same instant. A disk then has an entry for the run that no record held. Both fail at `5bfc0b4b` too. [The checker was wrong](call-off-is-taken-for-an-unrecorded-change.md).

@@ -126,6 +126,16 @@ def test_a_resumption_that_cannot_be_carried_out_leaves_a_run_going(site):
     assert cluster.states() == {run: "running"}
 
 
+def test_a_refused_resume_does_not_call_a_running_run_stopped(site):
+    cluster = site.cluster([0, 1]).start()
+    command = site.spawn("run", "run", site.scenario(1, 10_000_000), "--no-report", "--out", "out", "--cluster", cluster.url())
+    until("the run", lambda: list(cluster.states().values()) == ["running"])
+    command.kill()
+    command.wait()
+    assert "has not stopped" in site.run("resume", "out", "--no-report", "--copies", 3, code=3).stderr
+    assert not (site.folder / "out/summary.json").exists() and list(cluster.states().values()) == ["running"]
+
+
 def test_a_resumption_that_fails_costs_a_run_no_turn(site):
     cluster = site.cluster([0, 1]).start()
     first, later = (cluster.submit(seed, work_ns=10_000_000, runs_at_once=1) for seed in (1, 2))

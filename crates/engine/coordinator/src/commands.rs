@@ -196,7 +196,14 @@ impl Coordinator {
         }
         let is_idle = would_change_nothing(&entry, &intent);
         let is_carried_out = entry.decisions.has_done(id) || entry.decisions.has_settings_from(id);
-        if is_carried_out || (after.heads() != heads && is_idle) {
+        // One that has failed stays pending, and a plain one has no need to overtake it.
+        let follows_a_failure = intent
+            == Intent::Resume { patch: SettingsPatch::default(), recompute: false }
+            && (entry.outcome == Outcome::Running && entry.decisions.cancel().is_none())
+            && entry.decisions.pending().is_some_and(|it| it != id)
+            && job.is_none_or(|it| it.is_doing(&Intent::Continue))
+            && self.record.census == Census::Complete;
+        if is_carried_out || follows_a_failure || (after.heads() != heads && is_idle) {
             return Ok(Accepted::AwaitsDisks(Kind::Resumption));
         }
         if after.heads() != heads && !is_repeat {

@@ -19,7 +19,7 @@ impl World<'_> {
                 Item::Run(entry) => {
                     entry.changed == 0 || self.checker.changes.contains(&(run, entry.changed))
                 }
-                Item::CalledOff(..) => self.checker.cancelled.contains(&run),
+                Item::CalledOff(..) => self.register.called_off.contains(&run),
                 Item::Deleted(..) => self.deletions.recorded.contains(&run),
             };
             assert!(was_recorded, "m{machine} has a change to run {run} that no record has held");

@@ -23,6 +23,8 @@ pub struct Register {
     items: Catalog,
     /// All that any record has said of them.
     pub guests: BTreeSet<Guest>,
+    /// The runs whose submissions any record has shown as called off.
+    pub called_off: BTreeSet<RunId>,
     pub writes: usize,
     /// The write that first had each stamp of a run. That is the true order, whatever the clocks say.
     decisions: BTreeMap<(RunId, Stamp), usize>,
@@ -119,6 +121,8 @@ impl World<'_> {
             register.items.put(item.clone());
             if let Item::Guest(guest) = item {
                 register.guests.insert(guest.clone());
+            } else if let Item::CalledOff(run, _) = item {
+                register.called_off.insert(*run);
             }
         }
         // A record that names a guest as present says that it has joined.

@@ -28,9 +28,3 @@ fn a_run_should_keep_its_size_under_a_slow_coordinator() {
 fn a_finish_that_is_found_should_reach_every_host_before_it_is_told() {
     fail_with("a host in reach lacks its last manifest", &["finish-is-not-on-every-host"]);
 }
-
-/// A known issue: see `journal/bugs/five-seeds-of-thirty-thousand.md`.
-#[test]
-fn a_disk_should_have_no_change_that_the_record_never_held() {
-    fail_with("that no record has held", &["disk-has-an-unrecorded-change"]);
-}

@@ -572,3 +572,15 @@ fn a_reminder_keeps_a_cancelled_run_from_a_deletion_and_leaves_it_cancelled() {
     assert!(!Witness::of(&before).covers(after));
     assert_eq!((&after.outcome, after.decisions.heads()), (&before.outcome, seen.heads()));
 }
+
+#[test]
+fn a_plain_resumption_overtakes_nothing_though_the_last_one_has_failed() {
+    let mut here = coordinator(Outcome::Running);
+    hear_disks(&mut here);
+    assert_eq!(refusal(&mut here, resumption(Some(3), at_first())), None);
+    here.end_job(HISTORY.run).unwrap();
+    here.requests.clear();
+    let (seen, plain) = (ticket(&here, 1), resumption(None, ticket(&here, 2)));
+    assert_eq!(refusal(&mut here, plain), None);
+    assert_eq!(ticket(&here, 1), seen);
+}

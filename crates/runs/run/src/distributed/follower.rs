@@ -102,8 +102,21 @@ impl RunFollower<'_> {
         match self.last_question(Watch::start(&self.run)).await {
             // It cannot go on, but what it had saved may still be there to copy.
             Some(Ok(watch)) if watch.has_ended() => self.follow_to_end(&watch, Some(failure)).await,
+            // Only the resumption has failed.
+            Some(Ok(_)) if self.has_left_a_run_going(&failure) => {
+                self.restore_summary()?;
+                Err(Exit::Stopped.because(format!(
+                    "{failure}\nThe run has not stopped, and keeps its settings. A plain `tidewarp resume` attends to it again"
+                )))
+            }
             answer => self.without_manifest(failure, matches!(answer, Some(Err(Error::Stopped(_))))).await,
         }
+    }
+
+    /// For a run that has not ended.
+    fn has_left_a_run_going(&self, failure: &Error) -> bool {
+        let is_refused = matches!((&self.order.start, failure), (Start::Resume { .. }, Error::Stopped(_)));
+        is_refused && self.is_on_cluster() && !self.order.interrupt.is_raised()
     }
 
     async fn begin(&self, has_asked: &Cell<bool>) -> Result<Watch, Error> {
