@@ -6,7 +6,9 @@ mod parquet_text;
 mod remainder;
 mod stated_units;
 mod times;
+mod titles;
 mod totals;
+mod upper_headings;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, HashSet};
