@@ -136,6 +136,17 @@ def test_a_refused_resume_does_not_call_a_running_run_stopped(site):
     assert not (site.folder / "out/summary.json").exists() and list(cluster.states().values()) == ["running"]
 
 
+def test_a_resumption_that_fails_stops_no_run_by_its_own_patience_and_leaves_a_cancels_reason(site):
+    cluster = site.cluster([0, 1]).start()
+    cancelled, going = cluster.cancelled(1), cluster.submit(2, work_ns=10_000_000, patience={"secs": 3600, "nanos": 0})
+    brief = {"patience": {"secs": 1, "nanos": 0}}
+    assert cluster.order(f"/runs/{cancelled}/resume", "POST", {"settings": brief | {"copies": 3}}) == 410
+    assert until("a status", lambda: cluster.status(cancelled))["reason"] == "lunch"
+    cluster.kill(1)
+    assert cluster.order(f"/runs/{going}/resume", "POST", {"settings": brief}) == 410
+    assert until("a status", lambda: cluster.status(going))["state"] != "stopped"
+
+
 def test_a_resumption_that_fails_costs_a_run_no_turn(site):
     cluster = site.cluster([0, 1]).start()
     first, later = (cluster.submit(seed, work_ns=10_000_000, runs_at_once=1) for seed in (1, 2))

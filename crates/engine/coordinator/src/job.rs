@@ -652,11 +652,9 @@ impl Job {
                 let may_wait = self.stage.bears_shortage(since + patience, context);
                 if now >= since + timing::STANDING_ASIDE && self.is_in_the_way(&reason, context) {
                     // A run does not lose its turn for what only its command lacks.
-                    if context
-                        .record
-                        .entry(self.run())
-                        .is_some_and(|it| self.fails_only_its_command(&reason, it))
-                    {
+                    if context.record.entry(self.run()).is_some_and(|it| {
+                        it.outcome == Outcome::Running && self.fails_only_its_command(&reason, it)
+                    }) {
                         return Err(reason);
                     }
                     context.events.push(JobEvent::StandAside);
@@ -736,7 +734,7 @@ impl Job {
         }
     }
 
-    /// Whether the run is going, and may lack nothing but what settings need that it has never had. It then goes on with its own.
+    /// Whether the run may lack nothing but what settings need that it has never had. It then stays as it was, with its own.
     fn fails_only_its_command(&self, reason: &StopReason, entry: &Entry) -> bool {
         let is_for_new_settings = match *reason {
             StopReason::TooFewMachines { present, .. } | StopReason::DisksFull { present, .. } => {
@@ -746,7 +744,13 @@ impl Job {
             _ => false,
         };
         let is_pending = matches!(self.intent, Intent::Resume { .. }) && !self.is_carried_out;
-        is_pending && is_for_new_settings && entry.outcome == Outcome::Running
+        let is_impatient = self.intent.patch().patience.is_some_and(|it| Some(it) < entry.patience());
+        is_pending
+            && match entry.outcome {
+                Outcome::Running => is_for_new_settings || is_impatient,
+                Outcome::Stopped { reason: StopReason::Cancelled(_) } => is_for_new_settings,
+                _ => false,
+            }
     }
 
     fn give_up(&self, reason: StopReason, context: &mut JobContext) {

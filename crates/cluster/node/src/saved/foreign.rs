@@ -165,11 +165,10 @@ impl ForeignCopy {
             if let FileId::Manifest(run, id) = file {
                 match store.manifest(run, id) {
                     Ok(manifest) => copy.manifests.push(manifest),
-                    Err(error) if error.leaves_doubt() => {
-                        copy.in_doubt.push(id);
+                    Err(error) => {
+                        copy.in_doubt.extend(error.leaves_doubt().then_some(id));
                         copy.lacking.remove(&file);
                     }
-                    Err(_) => {}
                 }
             }
         }
