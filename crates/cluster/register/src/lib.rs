@@ -36,10 +36,6 @@ pub enum Error {
     Settings(String),
     #[error("these hosts neither answer nor were declared dead: {}", .0.join(", "))]
     Silent(Vec<String>),
-    #[error(
-        "{0} still takes connections, so its agent is only paused or hung, and to declare it dead could split the cluster; kill that agent first"
-    )]
-    Alive(String),
     #[error(transparent)]
     Credentials(#[from] tidewarp_credentials::Error),
     #[error(transparent)]

@@ -251,6 +251,12 @@ impl Decisions {
         {
             return;
         }
+        // A cancel whose client had seen the resumption, as in a cluster that had adopted the run, is the later.
+        let mut both = known.clone();
+        both.merge(self);
+        if both.orders.values().all(|it| matches!(it.wish, Wish::Cancel(_) | Wish::Pending(Some(_)))) {
+            return;
+        }
         let is_earlier = |(id, it): &mut (CommandId, Order)| {
             it.wish != Wish::Go && !known.has(*id) && !it.date.is_some_and(|it| it.shares_record_with(now))
         };

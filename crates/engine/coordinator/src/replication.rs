@@ -145,9 +145,7 @@ impl Coordinator {
             (Some(own @ Item::CalledOff(..)), item) | (Some(own), item @ Item::CalledOff(..)) => {
                 own.merge(&item)
             }
-            (_, Item::Run(mut found))
-                if self.record.census != Census::Complete && found.decisions.cancel().is_some() =>
-            {
+            (_, Item::Run(mut found)) if found.decisions.cancel().is_some() => {
                 let known = self.record.runs.decisions(run);
                 Arc::make_mut(&mut found).decisions.give_precedence(&known, self.record.date());
                 Item::Run(found)

@@ -1,18 +1,26 @@
 //! An operator's word that machines are gone for good.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
+use futures_util::future::join_all;
 use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_api::{AgentStatus, Declaration};
 use tidewarp_checkpoint::Address;
 use tidewarp_messages::Command;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::commands::json;
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Shared};
 use crate::agent::is_named;
+
+/// For a machine that is up to take a connection.
+const KNOCK: Duration = Duration::from_millis(500);
 
 /// For a client that must bring etcd back before it can ask for a run's cancels.
 pub(super) async fn declare(State(api): Shared, request: BufferedRequest) -> Result<StatusCode, Failure> {
@@ -76,12 +84,30 @@ impl Api {
             }
         }
         if !hosts.is_empty() && !request.was_passed_on() {
-            self.context.coordination.declare_dead(&hosts).await.map_err(|error| match error {
-                tidewarp_register::Error::Alive(_) => Failure::new(StatusCode::CONFLICT, error),
-                _ => Failure::unsure(error),
-            })?;
+            self.check_none_is_only_paused(&known).await?;
+            self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
         }
         Ok([known, unknown].concat())
+    }
+
+    /// The system takes connections for an agent that is paused or hung, and its member may have a quorum again when it wakes.
+    async fn check_none_is_only_paused(&self, machines: &[Address]) -> Result<(), Failure> {
+        let knock = |voter: Address| async move {
+            let mut socket = timeout(KNOCK, TcpStream::connect(&*voter)).await.ok()?.ok()?;
+            // A proxy closes the connection if nothing is behind it.
+            timeout(KNOCK, socket.read_u8()).await.is_err().then_some(voter)
+        };
+        let knocks = self.voters().into_iter().filter(|it| machines.contains(it)).map(knock);
+        match join_all(knocks).await.into_iter().flatten().next() {
+            Some(voter) if self.record().await.is_err() => Err(Failure::new(
+                StatusCode::CONFLICT,
+                format!(
+                    "{voter} still takes connections, so its agent is only paused or hung, and to declare it dead could split \
+                     the cluster; kill that agent first"
+                ),
+            )),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn voters(&self) -> Vec<Address> {

@@ -473,3 +473,34 @@ fn hosts_that_return_get_their_votes_back_whatever_befalls_the_handover() {
         assert_eq!(world.reigns.len(), reigns);
     });
 }
+
+#[test]
+fn a_host_that_is_no_voter_keeps_no_other_from_its_vote_by_being_off() {
+    for seed in 0..100 {
+        let mut world = World::new(seed, 5);
+        declare_afresh(&mut world, &[0, 4]);
+        world.crash(4);
+        world.run(Duration::from_secs(5));
+        let reigns = world.reigns.len();
+        mend(&mut world, &[0, 1, 2, 3]);
+        assert_eq!((world.reigns.len(), voters(&world, 0).len()), (reigns, 3));
+    }
+}
+
+#[test]
+fn hosts_that_are_added_one_restart_at_a_time_get_their_votes_and_the_record_is_kept() {
+    for seed in 0..100 {
+        let mut world = World::new(seed, 8);
+        world.unlisted = 2;
+        declare_afresh(&mut world, &[3, 4, 5]);
+        world.unlisted = 0;
+        let reigns = world.reigns.len();
+        for host in [6, 7, 3, 4, 5] {
+            world.crash(host);
+            world.boot(host);
+            world.run(Duration::from_secs(20));
+        }
+        mend(&mut world, &[3, 4, 5, 6, 7]);
+        assert_eq!((world.reigns.len(), voters(&world, 3).len()), (reigns, 5));
+    }
+}

@@ -68,7 +68,7 @@ impl EventLoop {
         let voter_set = recall(&settings.folder, &settings.hosts)?.filter(|voter_set| voter_set.fits(hosts));
         let voter_set = voter_set.unwrap_or_else(|| VoterSet::first(hosts));
         let me = settings.me.unwrap_or(hosts);
-        let event_loop = Self {
+        let mut event_loop = Self {
             supervisor: Supervisor::new(Duration::ZERO, me, hosts, voter_set.clone(), fastrand::u64(..))
                 .placed(settings.zone.clone(), settings.etcd.is_absolute()),
             origin: Instant::now(),
@@ -100,6 +100,9 @@ impl EventLoop {
             }),
             endpoints: watch::Sender::default(),
         };
+        let names = (0..hosts).map(|host| name_of(&event_loop.settings.hosts, host) as u64);
+        event_loop.supervisor.list = names.fold(0, u64::wrapping_add);
+        event_loop.inspect_files();
         event_loop.publish_endpoints();
         Ok(event_loop)
     }
@@ -184,6 +187,8 @@ impl EventLoop {
         if !voter_set.is_first() && !folder.join(VOTER_SET_FILE).exists() {
             remember(folder, &self.settings.hosts, voter_set).ok();
         }
+        let opened = File::options().append(true).open(folder.join(VOTER_SET_FILE));
+        self.supervisor.cannot_forget = opened.is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
     }
 
     fn handle(&mut self, outcome: Outcome) {
@@ -250,6 +255,8 @@ impl EventLoop {
                 self.publish_endpoints();
                 if let Err(error) = remember(&self.settings.folder, &self.settings.hosts, &voter_set) {
                     tracing::warn!(%error, "cannot save which hosts run etcd; the others will remind us");
+                    // An empty disk is safe, and one that names earlier voters is not.
+                    fs::remove_file(self.settings.folder.join(VOTER_SET_FILE)).ok();
                 }
             }
         }

@@ -24,9 +24,7 @@ use port::Port;
 pub use process::find_etcd;
 use room::PRIVATE_FOLDER;
 use tidewarp_credentials::Credentials;
-use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::etcd::client::{Endpoint, EtcdRegister, History};
@@ -212,12 +210,15 @@ impl Supervision {
             return Err(Error::Settings("a host that was declared dead is the one answering".into()));
         }
         let deadline = Instant::now() + PATIENCE;
-        let (voters, answers) = (self.voters(), self.register.read().await.is_ok());
+        // A handover cannot end without each of its voters.
+        let is_unhindered = |it: &View| {
+            !it.voter_set.is_being_handed_over()
+                || !dead.iter().any(|host| it.voter_set.voters().contains(host))
+        };
+        let is_unhindered = timeout(CANVASS, self.view.clone().wait_for(is_unhindered)).await.is_ok();
+        let (voters, answers) = (self.voters(), is_unhindered && self.register.read().await.is_ok());
         // Its silence may be only a stall, and a new etcd would cost the record.
         let has_quorum = answers || self.can_spare(dead);
-        if !has_quorum {
-            self.check_none_is_only_paused(voters.iter().filter(|it| dead.contains(it))).await?;
-        }
         let (_receipt, is_taken) = oneshot::channel();
         self.declarations
             .send(Declaration { dead: dead.to_vec(), has_quorum, _receipt })
@@ -239,18 +240,6 @@ impl Supervision {
                 return Err(if silent.is_empty() { error } else { Error::Silent(silent) });
             }
         }
-    }
-
-    /// The system takes connections for an agent that is paused or hung, and its member may have a quorum again when it wakes.
-    async fn check_none_is_only_paused(&self, hosts: impl Iterator<Item = &HostId>) -> Result<()> {
-        let knock = |host: Host| async move {
-            let call = tokio::net::TcpStream::connect(host.supervisor_address());
-            // A proxy closes the connection if nothing is behind it.
-            let mut socket = timeout(KNOCK, call).await.ok()?.ok()?;
-            timeout(KNOCK, socket.read_u8()).await.is_err().then_some(host.name)
-        };
-        let knocks = JoinSet::from_iter(hosts.map(|&host| knock(self.settings.hosts[host].clone())));
-        knocks.join_all().await.into_iter().flatten().min().map_or(Ok(()), |name| Err(Error::Alive(name)))
     }
 
     /// Whether the voters are settled, and most of them are left to run members.

@@ -13,6 +13,7 @@ use super::{FRESH, HostId};
 pub(super) struct Candidate {
     pub zone: Option<String>,
     pub lacks_etcd: bool,
+    pub has_other_list: bool,
 }
 
 /// What each host last said, and when.
@@ -30,6 +31,10 @@ impl Candidates {
 
     pub fn lacks_etcd(&self, host: HostId) -> bool {
         self.0.get(&host).is_some_and(|(_, candidate)| candidate.lacks_etcd)
+    }
+
+    pub fn has_other_list(&self, host: HostId) -> bool {
+        self.0.get(&host).is_some_and(|(_, candidate)| candidate.has_other_list)
     }
 
     pub fn is_fresh(&self, now: Duration, host: HostId) -> bool {

@@ -37,6 +37,11 @@ impl Supervisor {
         voters: BTreeSet<HostId>,
         living: BTreeSet<HostId>,
     ) -> bool {
+        // A host with another list may be unable to agree. One whose disk still named the old voters could found their etcd.
+        let is_unready = self.cannot_forget || living.iter().any(|&it| self.candidates.has_other_list(it));
+        if is_unready && !self.awaits_zones() {
+            return false;
+        }
         let own = self.report(now).standing;
         let standings = self.heard.iter().map(|(&host, (_, it))| (host, it)).chain([(self.me, &own)]);
         let members = Vec::from_iter(standings.filter_map(|(host, standing)| match standing {

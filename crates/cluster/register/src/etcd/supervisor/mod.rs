@@ -115,6 +115,10 @@ impl Running {
 pub struct Supervisor {
     me: HostId,
     hosts: usize,
+    /// See [`Report::list`].
+    pub(crate) list: u64,
+    /// Whether its disk would go on naming the present voters after a change.
+    pub(crate) cannot_forget: bool,
     voter_set: VoterSet,
     candidates: Candidates,
     phase: Phase,
@@ -144,6 +148,8 @@ impl Supervisor {
         Self {
             me,
             hosts,
+            list: hosts as u64,
+            cannot_forget: false,
             actions: others.iter().copied().map(Action::Ask).collect(),
             voter_set,
             phase: Phase::Introducing { unheard: others, until: now + INTRODUCTION },
@@ -162,7 +168,11 @@ impl Supervisor {
     /// Once every host has named a zone, the voters are spread over them. Hosts that lack etcd are passed over.
     pub fn placed(mut self, zone: Option<String>, has_etcd: bool) -> Self {
         if self.me < self.hosts {
-            self.candidates.note(Duration::ZERO, self.me, Candidate { zone, lacks_etcd: !has_etcd });
+            self.candidates.note(
+                Duration::ZERO,
+                self.me,
+                Candidate { zone, lacks_etcd: !has_etcd, has_other_list: false },
+            );
         }
         self
     }
@@ -194,6 +204,7 @@ impl Supervisor {
             from: self.me,
             zone: self.candidates.zone_of(self.me).cloned(),
             lacks_etcd: self.candidates.lacks_etcd(self.me),
+            list: self.list,
             voter_set: self.voter_set.clone(),
             standing,
         }
@@ -255,7 +266,11 @@ impl Supervisor {
             self.candidates.note(
                 now,
                 report.from,
-                Candidate { zone: report.zone, lacks_etcd: report.lacks_etcd },
+                Candidate {
+                    zone: report.zone,
+                    lacks_etcd: report.lacks_etcd,
+                    has_other_list: report.list != self.list,
+                },
             );
         }
         if report.from != self.me && self.voter_set.voters().contains(&report.from) {
@@ -396,8 +411,15 @@ impl Supervisor {
             return false;
         }
         let living = self.living();
-        let voters = self.hears_all(now, &living).then(|| self.better_voters(&living)).flatten();
-        voters.is_some_and(|voters| self.exchange(now, voters, living))
+        let present = self.voter_set.voters();
+        let heard = BTreeSet::from_iter(living.iter().copied().filter(|&it| self.hears(now, it)));
+        let voters = self.better_voters(&heard);
+        // A host that is no voter has agreed to that, so more voters need not wait for it.
+        let only_adds = |voters: &BTreeSet<_>| {
+            !self.awaits_zones() && present.is_subset(&heard) && present.is_subset(voters)
+        };
+        let voters = voters.filter(|it| heard == living || only_adds(it));
+        voters.is_some_and(|voters| self.exchange(now, voters, heard))
     }
 
     /// Says whether it has proposed other voters.
@@ -419,7 +441,11 @@ impl Supervisor {
     }
 
     fn hears_all(&self, now: Duration, hosts: &BTreeSet<HostId>) -> bool {
-        hosts.iter().all(|&host| host == self.me || self.candidates.is_fresh(now, host))
+        hosts.iter().all(|&host| self.hears(now, host))
+    }
+
+    fn hears(&self, now: Duration, host: HostId) -> bool {
+        host == self.me || self.candidates.is_fresh(now, host)
     }
 
     fn propose(&mut self, now: Duration, voters: BTreeSet<HostId>, living: BTreeSet<HostId>) {

@@ -21,6 +21,8 @@ pub struct Report {
     #[serde(default)]
     pub zone: Option<String>,
     pub lacks_etcd: bool,
+    /// The same for hosts whose lists name the same machines.
+    pub list: u64,
     pub voter_set: VoterSet,
     pub standing: Standing,
 }
