@@ -19,7 +19,7 @@ a new etcd. That loses the record, so every unfinished run restarts and names no
 There are never two etcds because every quorum spans a majority of the voters, and so does every set of founders. While members are added and removed, the first is untrue.
 So during a handover nobody founds an etcd. Three things make that hold.
 
-- Nothing changes until every living host has taken the new voter set. Otherwise a majority of the old voters could found an etcd while the enlarged one still had a quorum.
+- Nothing changes until the old and the new voters have all taken the new voter set. Otherwise a majority of the old voters could found an etcd while the enlarged one still had a quorum.
 - The handover is over only when a member has read a list with just the new voters.
 - If etcd dies meanwhile, the way out is the old one: every living host must agree to a further voter set, and give up its member.
 

@@ -6,7 +6,7 @@
 
 **The cause.** A resumption superseded only the commands that its client had seen, and of two with no known order a cancel wins. A ticket did not show under which record it was read, so the resumption might have been held up since before the cancel.
 
-**The fix.** A ticket has 14 bits of the record's lineage. A resumption whose ticket is of the present record came after every other record's commands, and leaves a mark that says so. While the list is incomplete, the coordinator supersedes the earlier records' cancels that late disks bring for a run with that mark. One with no ticket gets a 503 unless it is known to be newer than the record.
+**The fix.** A ticket has 14 bits of the record's lineage. A resumption whose ticket is of the present record came after every other record's commands, and leaves a mark that says so. The coordinator supersedes the earlier records' cancels that late disks bring for a run with that mark. One with no ticket gets a 503 unless it is known to be newer than the record.
 
 To refuse resumptions while the list is incomplete would have been simpler, but one dead machine would then block `resume` after every power cut.
 

@@ -62,7 +62,8 @@ fn no_run_of_forty_is_forgotten() {
 
 #[test]
 fn a_used_id_takes_no_other_scenario_before_or_after_the_register_is_lost() {
-    let faults = [(2000, Fault::ReusedId), (0, Fault::Blackout(Disks::Intact)), (12_000, Fault::ReusedId)];
+    // The first refusal waits for a write to the register.
+    let faults = [(2000, Fault::ReusedId), (200, Fault::Blackout(Disks::Intact)), (12_000, Fault::ReusedId)];
     let refusals = stories(3, &faults).into_iter().map(|story| story.marks[&Mark::ReusedIdRefused]);
     assert!(refusals.filter(|&count| count == 2).count() >= 12);
 }

@@ -75,6 +75,7 @@ fn mend(world: &mut World, living: &[HostId]) {
     world.run(TIME_TO_MEND);
     let voter_set = world.machines[living[0]].supervisor.as_ref().unwrap().voter_set().clone();
     assert!(!world.reigns.is_empty());
+    assert!(voter_set.is_settled() || living.len() < world.machines.len(), "a change of voters never ends");
     for host in living {
         let expected = world.reigns.last().copied().filter(|_| voter_set.voters().contains(host));
         assert_eq!(world.serving(*host), expected, "on host {host}");
