@@ -21,6 +21,8 @@ const NO_AMOUNTS: [&str; 9] =
 fn multiple_in(title: &str, is_headed: impl Fn(&str) -> bool) -> Option<String> {
     let mut text = title.to_lowercase().replace("thousand oaks", "");
     CURRENCIES[..4].iter().for_each(|sign| text = text.replace(sign, &format!(" {sign} ")));
+    // A title with no quotes has been cut at its commas.
+    let text = text.replace(" 1 000", " 1,000");
     let words = text.split(|letter: char| !letter.is_alphanumeric() && !"$£€¥,.".contains(letter));
     let words = Vec::from_iter(
         words.map(|word| word.trim_matches([',', '.']).replace(',', "")).filter(|it| !it.is_empty()),
@@ -147,6 +149,7 @@ mod tests {
             "Vehicle trips in 100s",
             "Trips ('000)",
             "Trips x 1,000",
+            "Costs in $1 000",
             "Trips (1,000s)",
             "Trips 2024 (thousands)",
             "Trips 2024 thousand",
