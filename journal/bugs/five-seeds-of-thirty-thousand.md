@@ -17,7 +17,7 @@ under the old id. Heartbeats name a manifest by its id, and give only the number
 and one of the other, passed for all three. Faults had destroyed every copy of three parts, and the finish was restated as if it were whole.
 
 Now a manifest is copied only as some disk has it: the checkpoint's own file, or else the one that owes it. The simulator checks each such copy against the first of its id.
-A digest of the holders in each heartbeat would also have told the versions apart, but it changes the messages, and leaves two files under one name.
+Release 0.7 may have left two such versions, so a heartbeat also gives a hash of each manifest's copysets. Where the hashes differ, the coordinator does not add them up, and has the disks looked through.
 
 Seeds 8420002784, 8420003070 and 8420002585, which independent testing drew at `5bfc0b4b`, are this bug too. With only that check added, each shows such a copy before it fails.
 The first left parts on one copy, and the second restated a finish whose parts were lost. They are kept as `altered-manifest-hides-short-parts` and `altered-manifest-hides-lost-parts`.
@@ -59,4 +59,4 @@ These were at `318c9a8d`, before the three mends above. Seed 9600045806 found tw
 
 - **9600033273 and 9600035288.** After the record is lost, a run is called finished once one disk has its last manifest and every piece is found. That rule is new, and ended a 503 that could last for ever.
   The checker demands that every host in reach has the manifest first, and we have left it so. Its check that every piece was held passes, and no GVT is named.
-- **9600001110 and 9600060171.** A submission is refused for want of room, and a cancel follows in the same instant. A disk then has an entry for the run that no record held. Both fail at `5bfc0b4b` too. The cause is not traced.
+- **9600001110 and 9600060171.** A submission is refused for want of room, and a cancel follows in the same instant. A disk then has an entry for the run that no record held. Both fail at `5bfc0b4b` too. [The checker was wrong](call-off-is-taken-for-an-unrecorded-change.md).

@@ -126,6 +126,27 @@ def test_a_resumption_that_cannot_be_carried_out_leaves_a_run_going(site):
     assert cluster.states() == {run: "running"}
 
 
+def test_a_refused_resume_does_not_call_a_running_run_stopped(site):
+    cluster = site.cluster([0, 1]).start()
+    command = site.spawn("run", "run", site.scenario(1, 10_000_000), "--no-report", "--out", "out", "--cluster", cluster.url())
+    until("the run", lambda: list(cluster.states().values()) == ["running"])
+    command.kill()
+    command.wait()
+    assert "has not stopped" in site.run("resume", "out", "--no-report", "--copies", 3, code=3).stderr
+    assert not (site.folder / "out/summary.json").exists() and list(cluster.states().values()) == ["running"]
+
+
+def test_a_resumption_that_fails_stops_no_run_by_its_own_patience_and_leaves_a_cancels_reason(site):
+    cluster = site.cluster([0, 1]).start()
+    cancelled, going = cluster.cancelled(1), cluster.submit(2, work_ns=10_000_000, patience={"secs": 3600, "nanos": 0})
+    brief = {"patience": {"secs": 1, "nanos": 0}}
+    assert cluster.order(f"/runs/{cancelled}/resume", "POST", {"settings": brief | {"copies": 3}}) == 410
+    assert until("a status", lambda: cluster.status(cancelled))["reason"] == "lunch"
+    cluster.kill(1)
+    assert cluster.order(f"/runs/{going}/resume", "POST", {"settings": brief}) == 410
+    assert until("a status", lambda: cluster.status(going))["state"] != "stopped"
+
+
 def test_a_resumption_that_fails_costs_a_run_no_turn(site):
     cluster = site.cluster([0, 1]).start()
     first, later = (cluster.submit(seed, work_ns=10_000_000, runs_at_once=1) for seed in (1, 2))
