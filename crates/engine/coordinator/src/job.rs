@@ -632,6 +632,9 @@ impl Job {
                 Err(reason)
             }
             EpochEnd::Shortage(reason) => {
+                // A command gets its answer in any case.
+                let awaits =
+                    context.awaits_holders(self.history.run, &reason) && self.intent == Intent::Continue;
                 let lacks_room = matches!(reason, StopReason::NoRoom(_));
                 let (earlier, too_few) =
                     context.queue.without_room_since.get(&self.history.run).copied().unzip();
@@ -652,16 +655,14 @@ impl Job {
                 let may_wait = self.stage.bears_shortage(since + patience, context);
                 if now >= since + timing::STANDING_ASIDE && self.is_in_the_way(&reason, context) {
                     // A run does not lose its turn for what only its command lacks.
-                    if context
-                        .record
-                        .entry(self.run())
-                        .is_some_and(|it| self.fails_only_its_command(&reason, it))
-                    {
+                    if context.record.entry(self.run()).is_some_and(|it| {
+                        it.outcome == Outcome::Running && self.fails_only_its_command(&reason, it)
+                    }) {
                         return Err(reason);
                     }
                     context.events.push(JobEvent::StandAside);
                 }
-                may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
+                (may_wait || awaits).then_some(timing::REST_WHILE_SHORT).ok_or(reason)
             }
             EpochEnd::Fatal(reason) => Err(reason),
         }
@@ -736,7 +737,7 @@ impl Job {
         }
     }
 
-    /// Whether the run is going, and may lack nothing but what settings need that it has never had. It then goes on with its own.
+    /// Whether the run may lack nothing but what settings need that it has never had. It then stays as it was, with its own.
     fn fails_only_its_command(&self, reason: &StopReason, entry: &Entry) -> bool {
         let is_for_new_settings = match *reason {
             StopReason::TooFewMachines { present, .. } | StopReason::DisksFull { present, .. } => {
@@ -746,7 +747,13 @@ impl Job {
             _ => false,
         };
         let is_pending = matches!(self.intent, Intent::Resume { .. }) && !self.is_carried_out;
-        is_pending && is_for_new_settings && entry.outcome == Outcome::Running
+        let is_impatient = self.intent.patch().patience.is_some_and(|it| Some(it) < entry.patience());
+        is_pending
+            && match entry.outcome {
+                Outcome::Running => is_for_new_settings || is_impatient,
+                Outcome::Stopped { reason: StopReason::Cancelled(_) } => is_for_new_settings,
+                _ => false,
+            }
     }
 
     fn give_up(&self, reason: StopReason, context: &mut JobContext) {
@@ -754,15 +761,19 @@ impl Job {
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
         let epoch = context.record.epoch;
         let entry = context.record.entry(self.run());
-        if entry.is_some_and(|entry| self.fails_only_its_command(&reason, entry)) {
+        if context.awaits_holders(self.run(), &reason)
+            || entry.is_some_and(|entry| self.fails_only_its_command(&reason, entry))
+        {
             return context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
         }
         let stopped = entry.map(|entry| entry.after_stopping(reason.clone()));
         if stopped.as_ref().is_none_or(|entry| entry.outcome != Outcome::Finished) {
             context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
         }
-        let settled = CheckpointId { epoch, sequence: u32::MAX };
-        context.events.extend(stopped.map(|entry| JobEvent::Stopped(Entry { settled, ..entry })));
+        let settled = entry.map(|it| it.settled_with(CheckpointId { epoch, sequence: u32::MAX }));
+        context
+            .events
+            .extend(stopped.zip(settled).map(|(it, settled)| JobEvent::Stopped(Entry { settled, ..it })));
         // A submission that has an entry has been carried out, whatever has become of the run since.
         let is_saved = self.is_submission() && context.record.entry(self.run()).is_some();
         context.events.extend(is_saved.then_some(JobEvent::Opened(Kind::Submission)));

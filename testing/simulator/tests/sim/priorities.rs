@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Priority, Settings};
+use tidewarp_messages::{Broadcast, Message, ToAgent};
 use tidewarp_phold::Phold;
 use tidewarp_simulator::{
     FIRST_SEED_OF_PRIORITIES, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, Unscripted, simulate,
@@ -107,4 +108,34 @@ fn a_run_gives_way_in_the_midst_of_a_long_tick() {
         let story = finish(plan, &mut SlowCalls(Duration::from_millis(25)));
         assert_eq!(times(&story, Mark::WentOnAfterGivingWay), 1, "seed {seed}");
     }
+}
+
+/// Its calls take so long that no poll is answered, and so no cut can be made.
+#[test]
+fn a_run_gives_way_in_the_midst_of_a_long_call() {
+    struct Endings(Duration, Option<Duration>);
+    impl Script for Endings {
+        fn time_for_a_call(&self) -> Duration {
+            Duration::from_secs(6)
+        }
+
+        fn note_time(&mut self, now: Duration) {
+            self.0 = now;
+        }
+
+        fn told(&mut self, message: &Message) {
+            if matches!(message, Message::ToAgent { epoch, body: ToAgent::Broadcast(Broadcast::Dismiss) } if epoch.number == 1)
+            {
+                self.1.get_or_insert(self.0);
+            }
+        }
+    }
+    let mut plan = plan(1, Priority::Low, &[Fault::OtherRun]);
+    plan.subject = Subject::of::<Phold>(
+        "seed = 1\nphold = { lps = 3, start_events = 1, lookahead = 10, mean_delay = 10, end = 11 }",
+    );
+    (plan.settings.worker_timeout, plan.settings.step) = (Duration::from_secs(60), Some(100));
+    let mut endings = Endings(Duration::ZERO, None);
+    finish(plan, &mut endings);
+    assert!(endings.1 < Some(Duration::from_secs(6)), "it gave way only at {:?}", endings.1);
 }

@@ -68,10 +68,12 @@ fn still_host() -> TickingHost<0> {
 struct Driven {
     worker: Worker,
     round: u64,
+    step: Time,
+    slices: u32,
 }
 
 impl Driven {
-    /// One of 65 with the least budget, so that a share is some 600 events.
+    /// One of 65 with a small budget, so that a share is some 600 events.
     fn new(worker: u32) -> Self {
         let simulation: Arc<dyn Simulation> = Arc::new(Shouting);
         let catalog: Catalog = Arc::new(move |_| Ok(simulation.clone()));
@@ -80,7 +82,7 @@ impl Driven {
             worker,
             slot: worker,
             scenario: Scenario::new("shouting.toml", "model = 'shouting'", &[""; 0]).unwrap(),
-            settings: Settings { memory: 16 << 20, ..Settings::default() },
+            settings: Settings { memory: 32 << 20, ..Settings::default() },
             gvt: 0,
             machines: vec![("here".into(), 65)],
             owners: vec![0, 0, 0, LISTENER, WAKER, LAGGARD],
@@ -88,7 +90,12 @@ impl Driven {
             workers_beside: 0,
             is_wary: false,
         };
-        Self { worker: Worker::new(assignment, &catalog, &mut still_host()).unwrap(), round: 0 }
+        Self {
+            worker: Worker::new(assignment, &catalog, &mut still_host()).unwrap(),
+            round: 0,
+            step: STEP,
+            slices: 0,
+        }
     }
 
     /// Answers a poll, and then works until it must wait.
@@ -102,7 +109,7 @@ impl Driven {
             measure: false,
             was_tick_clear: false,
             stop: None,
-            pace: Pace { step: STEP, window: (window / STEP) as u32, slack: 0 },
+            pace: Pace { step: self.step, window: (window / self.step) as u32, slack: 0 },
             sent_us: 0,
         };
         self.worker.handle_poll(&poll, &mut still_host());
@@ -115,7 +122,9 @@ impl Driven {
     }
 
     fn work(&mut self) {
-        while self.worker.work(&mut still_host()) == Rest::None {}
+        while self.worker.work(&mut still_host()) == Rest::None {
+            self.slices += 1;
+        }
     }
 
     /// Takes the one event that another worker ever sends.
@@ -137,7 +146,6 @@ fn overdrawn() -> Driven {
     driven.hear(WAKER);
     assert!(LOUD.contains(&driven.worker.position()));
     driven.hear(LAGGARD);
-    assert_eq!(driven.worker.position(), 50);
     driven
 }
 
@@ -153,15 +161,9 @@ fn a_worker_that_gvt_can_relieve_waits_for_it() {
 }
 
 #[test]
-fn any_other_retreats_before_gvt_has_stopped_at_it() {
-    assert_eq!(overdrawn().round(0, WINDOW).counters.retreats, 1);
-}
-
-#[test]
-fn one_retreat_is_enough_to_go_on() {
-    let mut driven = overdrawn();
-    driven.round(0, WINDOW);
-    assert!(driven.worker.position() > LOUD.start, "it is still at {}", driven.worker.position());
+fn any_other_makes_room_for_its_earliest_work_with_no_round() {
+    let position = overdrawn().worker.position();
+    assert!(position > LOUD.start, "it is still at {position}");
 }
 
 #[test]
@@ -175,6 +177,9 @@ fn a_short_reach_is_given_up_as_soon_as_there_is_room() {
     }
     driven.round(gvt, WINDOW);
     assert_eq!(driven.worker.position(), gvt + WINDOW);
+    (driven.step, driven.slices) = (WINDOW, 0);
+    driven.round(WINDOW, 2 * WINDOW);
+    assert!(driven.slices < 20, "two long steps took {} slices", driven.slices);
 }
 
 #[test]

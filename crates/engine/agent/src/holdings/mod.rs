@@ -102,6 +102,7 @@ impl Run {
         let describe = |share: &Share| HeldManifest {
             summary: share.manifest.clone(),
             copysets: share.copysets,
+            layout: share.layout,
             own_copysets: if is_void || self.bad_file_of(share).is_some() {
                 BTreeSet::new()
             } else {
@@ -392,6 +393,10 @@ impl Holdings {
 
     pub fn bad_files(&self) -> usize {
         self.runs.values().map(|run| run.bad.len()).sum()
+    }
+
+    pub fn has_manifest(&self, manifest: &Manifest) -> bool {
+        self.manifests(manifest.run()).any(|it| it.id == manifest.id)
     }
 
     pub fn is_ahead_of(&self, entry: &Entry) -> bool {
