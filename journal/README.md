@@ -27,6 +27,8 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [one-machine](one-machine.md) | What do 32 busy cores wait for? |
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |
+| [first-claim](first-claim.md) | How is the pace kept from collapsing? |
+| [pulse](pulse.md) | How is one endless call told from many that end? |
 | [counted-memory](counted-memory.md) | How is a worker's memory always known, and acted on in time? |
 | [cost-of-the-corrections](cost-of-the-corrections.md) | What did the fixes since `9ef12375` cost the main job and a study? |
 | [transport](transport.md) | How do frames, pieces and readers share sockets and threads? |
@@ -67,6 +69,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [groups](groups.md) | How do a year's runs stay in few groups, and how many copies does a large cluster need? |
 | [spacing](spacing.md) | How do copies stay half the list of hosts apart? |
 | [mending](mending.md) | How are kept runs repaired without an epoch each, and when may a copy be freed? |
+| [awaiting-holders](awaiting-holders.md) | When is a piece lost, and when is its holder only late? |
 | [freeing](freeing.md) | How can a copy be freed without trusting a clock? |
 | [repair](repair.md) | How do two copies stay two, and in two zones? |
 | [late-news](late-news.md) | How is a deletion kept safe from a heartbeat or a write that comes late? |
@@ -81,6 +84,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [churn](churn.md) | Which machines are worth their risk, and how often should a failing run save? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [keeping-members](keeping-members.md) | When may a host give up its member of etcd? |
+| [handover](handover.md) | How are etcd's voters changed in place? |
 | [saved-rules](saved-rules.md) | How does a run keep its rules, and whose state can a build load? |
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
@@ -119,6 +123,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [outside-check-of-members](outside-check-of-members.md) | Do they hold when each run has its own members, and through drains, rankings and calibrations? |
 | [outside-check-of-the-catalog](outside-check-of-the-catalog.md) | Do they hold with the catalog, the index and the batched kernel, and which tests now ask less? |
 | [replaced-tests](replaced-tests.md) | Are the tests that were replaced as strict as before? |
+| [stricter-checks](stricter-checks.md) | What became of the checks that had been eased? |
 | [holding-runs](holding-runs.md) | How does a test know where it stops a live run? |
 | [quick-tests](quick-tests.md) | How can the tests run side by side, without starving the clusters among them? |
 
@@ -140,6 +145,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [validation](validation.md) | Where do a validation's journey times come from, and which criteria does it state? |
 | [tallying-counts](tallying-counts.md) | How are counts put together? |
 | [stated-readings](stated-readings.md) | How is a table's meaning settled, without guessing from lists of words? |
+| [edited-alike](edited-alike.md) | What does a project leave to the import? |
 | [doubts-of-lists](doubts-of-lists.md) | Which doubts does a list of trips get, and when is an unread column asked about? |
 | [import-speed](import-speed.md) | How does a region import in seconds? |
 | [python-and-own-data](python-and-own-data.md) | How does a planner get in, with Python, OMX and OpenStreetMap? |
