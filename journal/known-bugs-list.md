@@ -165,3 +165,18 @@ The stage `crowd` broke two checks in one of three runs. Neither is traced, and 
 
 - A coordinator that had been cut off from etcd for 0.16 s refused the resumption of a deleted run with 409, where 503 is promised.
 - No manifest named a worker on a machine that had joined. The new spacing of copies may favour the listed hosts.
+
+## Left by the second fixes
+
+The second batch of fixes took most rows above off the list. Each has its file in [bugs](bugs/). These are what it left or found, and none has a test yet.
+
+- **A disk that turns slow.** On crowded cores, 6 of 20 tries left 483 to 572 of 879 parts on a disk that turned slow after the repair chose it. Before the fix it was all 879. The cause is not traced. Looking again when a slow disk recovers did not help.
+- **A list that omits a run.** With the simulator's `owed_a_hearing` made strict, the kept case `guest-returns-under-an-unknown-record` fails just after a new term, though the record names the guest. That stricter check has not been merged, and the cause is not traced.
+- **A former only voter.** Its set of voters is on its own disk, so a backup from the time when it was alone lets it found an etcd while it is cut off. This was found by reading.
+- **Hosts after the fifth.** A disk of 0.6 notes only a hash of the first five hosts, so a later one that is removed in the upgrade is not missed.
+- **A resumption in doubt** is protected by the record that took it. If etcd is lost again before the late cancel's disk is heard, the cancel wins. A deletion that is held up for an exact multiple of 1,024 reminders passes.
+- **Readers.** An agent allows one connection for each 128 KiB of its memory, and answers take half as much again. 1,200 readers took an agent with 64 MiB to 141 MiB at `5bfc0b4b`, and that code is unchanged.
+- **Kept runs** still take an agent several kB each. Refusing new runs would bound that, but would stop a night that works today on a machine with memory to spare. It was not built.
+- **Tables that are refused:** a `Source:` or `(30 rows)` line below, times with a zone, pandas's durations and `unstack`, Excel's tabular pivot, costs as `$9,000,000` or `-`, counts by five minutes or ending at :59, and directions 1 and 2.
+  Of 150 tables that a tester aimed at weak spots, those that were taken and wrong fell from 16 to 3, and wrong drafts from 26 to 11. Refusals with no working draft rose from 42 to 48.
+- **`life_years`** on only the last row of a build over two years gave a ratio of 0.67 for 0.35.
