@@ -168,9 +168,10 @@ The stage `crowd` broke two checks in one of three runs. Neither is traced, and 
 
 ## Left by the second fixes
 
-The second batch of fixes took most rows above off the list. Each has its file in [bugs](bugs/). These are what it left or found, and none has a test yet.
+The second batch of fixes took most rows above off the list. Each has its file in [bugs](bugs/). These are what it left or found. Only the first has a test.
 
 - **A disk that turns slow.** On crowded cores, 6 of 20 tries left 483 to 572 of 879 parts on a disk that turned slow after the repair chose it. Before the fix it was all 879. The cause is not traced. Looking again when a slow disk recovers did not help.
+  `test_a_repair_turns_from_a_disk_that_proves_slow_once_it_has_been_chosen` demands that the repair turns at all, and counts as an expected failure if half the parts or more stay. A guess is that a disk counts as slow only against the median, which crowding raises.
 - **A list that omits a run.** With the simulator's `owed_a_hearing` made strict, the kept case `guest-returns-under-an-unknown-record` fails just after a new term, though the record names the guest. That stricter check has not been merged, and the cause is not traced.
 - **A former only voter.** Its set of voters is on its own disk, so a backup from the time when it was alone lets it found an etcd while it is cut off. This was found by reading.
 - **Hosts after the fifth.** A disk of 0.6 notes only a hash of the first five hosts, so a later one that is removed in the upgrade is not missed.

@@ -116,7 +116,8 @@ def test_an_overloaded_grid_with_arrows_levels_off_and_shows_its_gap(page, tmp_p
     links = [(f"l{a}_{b}", a, b, dice.randint(340, 460), 3200) for a in near for b in near[a]]
     case.make_roads(links, [(*dice.sample(list(near), 2), 20) for _ in range(200)], until="07:10")
     record = case.assign("--require-settled")
-    assert record["gap"] > 0.02 and record["vehicle_hours_margin"] < (0.02 + record["gap"] / (1 + record["gap"])) * record["vehicle_hours"]
+    of_gap = record["gap"] / (1 + record["gap"])
+    assert record["gap"] > 0.02 and of_gap < 0.06 and record["vehicle_hours_margin"] < (0.02 + of_gap) * record["vehicle_hours"]
     tidewarp("report", tmp_path / "study")
     page.goto((tmp_path / "study/report.html").as_uri())
     expect(figure(page, "Outcome")).to_have_text("Levelled off")

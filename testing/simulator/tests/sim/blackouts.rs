@@ -66,6 +66,10 @@ fn a_used_id_takes_no_other_scenario_before_or_after_the_register_is_lost() {
     let faults = [(2000, Fault::ReusedId), (200, Fault::Blackout(Disks::Intact)), (12_000, Fault::ReusedId)];
     let refusals = stories(3, &faults).into_iter().map(|story| story.marks[&Mark::ReusedIdRefused]);
     assert!(refusals.filter(|&count| count == 2).count() >= 12);
+    // A blackout may also come before that, and the second must still be refused.
+    let faults = [faults[0], (0, faults[1].1), faults[2]];
+    let is_refused = |story: &Story| story.marks.contains_key(&Mark::ReusedIdRefused);
+    assert!(stories(3, &faults).into_iter().filter(is_refused).count() >= 12);
 }
 
 #[test]
