@@ -71,3 +71,12 @@ The roll call already has `call-no-roll` and `ignore-answers-to-the-roll`.
 
 **A third for it was missed,** and is not kept. With `take_roll` asking none of the machines that a parent cannot reach, `a_loss_is_noticed_sooner_than_spaced_heartbeats_could_show_it` still passes.
 So that test does not need this step, and it is not known whether any other does.
+
+## Tests that the fixes made wrong
+
+No second reader has checked these.
+
+- `nothing_that_either_side_saved_is_lost_when_they_meet_again` froze three hosts and declared them dead, which is now refused. It first fills their ports' queues, so that they are as silent as behind a cut. Its demands are the same.
+- Two tests in `whole_answers.rs` demanded that `resume` of a study refuses another study's `final/run.json`. That cannot be told from a damaged one, which is now mended. They demand that the other's files are set aside,
+  that the scenario and the digest are the study's own, and that it verifies. The other commands must still refuse.
+- `a_used_id_takes_no_other_scenario_before_or_after_the_register_is_lost` cuts the power after 200 ms, since its first refusal now waits for a write. It also tries the old moment, and demands one refusal there.

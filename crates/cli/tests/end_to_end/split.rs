@@ -1,11 +1,19 @@
 //! Hosts that are declared dead while they are only out of reach, so that two clusters go on for a while.
 
+use std::net::TcpStream;
 use std::ops::Range;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
 use crate::cluster::Machines;
 use crate::rig::{PHOLD, Rig, SLOWLY, poll};
+
+/// A frozen agent cannot be declared dead while its port takes connections. Once its queue is full, it is as silent as behind a cut.
+fn fill_the_queue_of(host: &str) {
+    let address = format!("{host}:7400").parse().unwrap();
+    while TcpStream::connect_timeout(&address, Duration::from_millis(500)).is_ok() {}
+}
 
 /// The sides take turns at being frozen, so neither hears of the other until the end.
 #[test]
@@ -30,6 +38,7 @@ fn nothing_that_either_side_saved_is_lost_when_they_meet_again() {
     rig.copy("both", "both-again");
 
     signal(2..5, Signal::STOP);
+    hosts[2..5].iter().for_each(|host| fill_the_queue_of(host));
     rig.ok(&format!("resume both --dead {} --copies 2 --wait 240s", hosts[2..5].join(",")));
     rig.ok(&format!("run {PHOLD} --workers 2 {here} --out new-here"));
     signal(0..2, Signal::STOP);

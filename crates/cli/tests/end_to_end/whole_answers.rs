@@ -409,6 +409,22 @@ fn refuse_anothers(rig: &Rig, [out, other]: [&str; 2], names: &[&str], commands:
     names.iter().zip(own).for_each(|(name, own)| fs::write(rig.path(out).join(name), own).unwrap());
 }
 
+/// A study can write its last run's request again, so `resume` sets another's aside, as it would a damaged one.
+fn replace_anothers(rig: &Rig, names: &[&str]) {
+    let read = |folder: &str, name| fs::read(rig.path(folder).join(name)).unwrap();
+    let scenario =
+        || (rig.json("study/final/run.json")["scenario"].clone(), read("study/final", "scenario-files.bin"));
+    let (own, digest) = (scenario(), rig.summary("study/final").digest);
+    assert!(!own.0.is_null());
+    names
+        .iter()
+        .for_each(|name| fs::write(rig.path("study/final").join(name), read("other/final", name)).unwrap());
+    rig.ok("resume study");
+    assert!(names.iter().all(|name| read("study/final/set-aside", name) == read("other/final", name)));
+    assert!(scenario() == own && rig.summary("study/final").digest == digest);
+    rig.ok("verify study");
+}
+
 #[test]
 fn a_study_or_a_comparison_takes_no_other_ones_scenario() {
     let rig = town_with_study();
@@ -427,7 +443,8 @@ fn a_study_or_a_comparison_takes_no_other_ones_scenario() {
         &["resume study", &compare("study", "never")],
     );
     let request = ["final/run.json", "final/scenario-files.bin"];
-    refuse_anothers(&rig, ["study", "other"], &request, &["resume study", "report study"]);
+    refuse_anothers(&rig, ["study", "other"], &request, &["report study"]);
+    replace_anothers(&rig, &["run.json", "scenario-files.bin"]);
     for is_of_an_earlier_build in [false, true] {
         // One scenario's overrides begin with all of the other's, so it is tried both ways.
         for pair @ [out, _] in
@@ -542,10 +559,10 @@ fn a_chains_run_whose_inputs_are_not_its_requests_is_refused() {
         rig.ok(&format!("assign {CITY} --iterations 1 --sequential --out {out}"));
     }
     fs::remove_file(&rig.parts("study/final", "trips")[0]).unwrap();
-    let commands = ["resume study", "resume study/final", "verify study/final"];
+    let commands = ["resume study/final", "verify study/final"];
     refuse_anothers(&rig, ["study", "other"], &["final/run.json"], &commands);
     assert_eq!(rig.summary("study/final").state, State::Finished);
-    rig.ok("resume study");
+    replace_anothers(&rig, &["run.json"]);
     refuse_anothers(&rig, ["study", "other"], &["final/run.json"], &["report study", "report study/final"]);
     fs::remove_file(rig.path("study/final/scenario-files.bin")).unwrap();
     rig.start("report study/final").exits_with(2).says("put back the folder's own");
