@@ -80,3 +80,4 @@ No second reader has checked these.
 - Two tests in `whole_answers.rs` demanded that `resume` of a study refuses another study's `final/run.json`. That cannot be told from a damaged one, which is now mended. They demand that the other's files are set aside,
   that the scenario and the digest are the study's own, and that it verifies. The other commands must still refuse.
 - `a_used_id_takes_no_other_scenario_before_or_after_the_register_is_lost` cuts the power after 200 ms, since its first refusal now waits for a write. It also tries the old moment, and demands one refusal there.
+- `test_a_change_of_hosts_keeps_every_kind_of_run` removes a host in the very upgrade from `9ef12375`, which is now awaited as `first-hosts:ID`. It demands that the list is incomplete, and retires that name. To declare the host itself dead should be enough, and is not.

@@ -98,6 +98,10 @@ def test_a_change_of_hosts_keeps_every_kind_of_run(site, before, etcd, hosts):
     cluster = first.with_hosts(hosts).start()
     if gone := [site.address(machine) for machine in range(3) if machine not in hosts]:
         assert cluster.order(f"/runs/{runs['finished']}/resume", "POST", {"dead": gone}) == 204
+        if before != PROGRAM:
+            # Its disks do not name their hosts, so they cannot show that no other has been left out.
+            assert cluster.run("runs", code=None).returncode != 0
+            cluster.run("retire", f"first-hosts:{cluster.options[-1]}")
     check_every_kind_of_run(cluster, runs)
 
 
