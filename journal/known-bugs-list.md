@@ -181,3 +181,6 @@ The second batch of fixes took most rows above off the list. Each has its file i
 - **Tables that are refused:** a `Source:` or `(30 rows)` line below, times with a zone, pandas's durations and `unstack`, Excel's tabular pivot, costs as `$9,000,000` or `-`, counts by five minutes or ending at :59, and directions 1 and 2.
   Of 150 tables that a tester aimed at weak spots, those that were taken and wrong fell from 16 to 3, and wrong drafts from 26 to 11. Refusals with no working draft rose from 42 to 48.
 - **`life_years`** on only the last row of a build over two years gave a ratio of 0.67 for 0.35.
+- **A finish that some host lacks.** Seeds 7770000175 and 7770001884, of 4,000 fresh ones, fail as the known case does. The rest passed.
+
+**What the batch cost the main job.** On 32 quiet cores, in the tests' build and alternately, it took 23.4 and 22.9 s, against 22.7 and 22.9 s before. That is 638 and 628 core-seconds against 617 twice. All four had the pinned digests.
