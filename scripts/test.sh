@@ -122,7 +122,7 @@ impossible_tests() {
         printf ' | test(%s)' small_disk limits_of_a_control_group copies_are_kept_on_a_shared_file_system
     strace true 2>/dev/null ||
         printf ' | test(%s)' ctrl_c_as_a_study_is_resumed after_ctrl_c_a_run_is_not_driven_again \
-            every_file_of_a_study_is_synced a_study_that_is_killed_as_it_begins
+            every_file_of_a_study_is_synced a_study_that_is_killed_as_it_begins a_disk_that_is_slow_to_remove
 }
 
 # rust_tests FILTER [OPTION...]: each test has a process, and as many run at a time as there are cores.

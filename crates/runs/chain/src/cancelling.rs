@@ -53,14 +53,16 @@ impl Chain<'_> {
         self.stop_at = Some(moment);
         let (chain, request) = (Arc::downgrade(&self.folder), self.folder.place(request_name()));
         let raise = self.interrupt.raiser();
-        spawn(move || {
+        let stop = move || {
             sleep(moment.saturating_duration_since(Instant::now()));
             if Weak::strong_count(&chain) > 0 {
                 // With a full disk only the reason is lost.
                 fs::write(request, reason).ok();
                 raise();
             }
-        });
+        };
+        // If the moment has passed, no work may begin while another thread is on its way.
+        if moment <= Instant::now() { stop() } else { drop(spawn(stop)) }
     }
 
     /// For the command's own long work to call often. It fails once Ctrl-C, `cancel` or a deadline has asked for a stop.

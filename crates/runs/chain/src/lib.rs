@@ -57,6 +57,8 @@ pub struct Chain<'a> {
     request: Request,
     record: Record,
     unsaved: saving::Unsaved,
+    /// The names of runs whose copies the saved record no longer needs, and whose removal a stop has put off.
+    unneeded: Vec<String>,
     /// What [`Entry::maker`] is for this command's runs.
     maker: String,
     /// Whether this command began it.
@@ -254,6 +256,7 @@ impl<'a> Chain<'a> {
             request,
             record,
             unsaved: saving::Unsaved::nothing(),
+            unneeded: Vec::new(),
             is_new: true,
             resumption: None,
             is_starting_again: false,
@@ -460,7 +463,7 @@ impl<'a> Chain<'a> {
         closing_report: &str,
         warnings: &[String],
     ) -> anyhow::Result<()> {
-        self.save_runs()?;
+        self.save_and_clear()?;
         if self.had_finished() {
             self.record.check_copies(&self.folder)?;
         } else {

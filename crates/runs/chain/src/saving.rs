@@ -18,7 +18,7 @@ use crate::record::{Attachments, Entry, RECORD, Record, copy_path};
 /// A command that is killed repeats no more than this much work, or so many times what a save takes.
 const INTERVAL: Duration = Duration::from_secs(5);
 const INTERVAL_PER_COST: u32 = 10;
-/// Copies are written and removed so many at a time, and for no longer than this once a stop has been asked for.
+/// Copies are written so many at a time. A stop waits no longer than this for more to be written, or for any to be removed.
 const RUNS_AT_A_TIME: usize = 32;
 const TIME_TO_STOP: Duration = Duration::from_secs(3);
 
@@ -98,32 +98,42 @@ impl Chain<'_> {
         }
         let began = Instant::now();
         let runs = self.record.runs.iter().filter_map(|it| Some((it, self.unsaved.tables.get(&it.run.id)?)));
-        for some in Vec::from_iter(runs).chunks(RUNS_AT_A_TIME) {
-            self.check_time_to_stop()?;
-            self.write_tables(some.iter().copied())?;
+        let runs = Vec::from_iter(runs);
+        let mut batches = runs.chunks(RUNS_AT_A_TIME).peekable();
+        while let Some(batch) = batches.next() {
+            // To give up at the last would waste all the others.
+            if self.is_time_to_stop() && batches.peek().is_some() {
+                return Err(Exit::Stopped.because(interrupt::REASON));
+            }
+            self.write_tables(batch.iter().copied())?;
         }
         (self.record.wall_s, self.record.cpu_s) = (self.seconds(), self.cpu_seconds());
         self.folder.write_json(RECORD, &self.record)?;
         let Unsaved { discarded, spent, .. } = std::mem::replace(&mut self.unsaved, Unsaved::nothing());
-        self.remove_now(&discarded)?;
+        self.remove_copies(discarded)?;
         self.unsaved.cost = began.elapsed();
         self.discard_all(spent.iter().map(String::as_str))
     }
 
-    /// Fails once a stop has waited long enough for saving. The next command makes those runs again, or removes those copies.
-    fn check_time_to_stop(&self) -> anyhow::Result<()> {
+    /// Whether a stop has waited long enough for saving. The next command makes those runs again, or removes those copies.
+    fn is_time_to_stop(&self) -> bool {
         let asked = self.interrupt.is_raised().then(|| self.stopping_since.get_or_init(Instant::now));
-        match asked.is_some_and(|since| since.elapsed() > TIME_TO_STOP) {
-            true => Err(Exit::Stopped.because(interrupt::REASON)),
-            false => Ok(()),
-        }
+        asked.is_some_and(|since| since.elapsed() > TIME_TO_STOP)
     }
 
-    fn remove_now(&self, names: &[String]) -> anyhow::Result<()> {
-        names.chunks(RUNS_AT_A_TIME).try_for_each(|some| {
-            self.check_time_to_stop()?;
-            Ok(self.folder.remove_each_of_tables(some.iter().map(|name| copy_path(name)))?)
-        })
+    fn remove_unneeded_until(&mut self, must_end: fn(&Self) -> bool) -> anyhow::Result<()> {
+        let mut names = std::mem::take(&mut self.unneeded).into_iter();
+        let in_time = std::iter::from_fn(|| if must_end(self) { None } else { names.next() });
+        self.folder.remove_each_of_tables(in_time.map(|name| copy_path(&name)))?;
+        self.unneeded.extend(names);
+        Ok(())
+    }
+
+    /// Saves, and then removes the copies that a stop has put off. It fails if the stop cannot wait for that.
+    pub(crate) fn save_and_clear(&mut self) -> anyhow::Result<()> {
+        self.save_runs()?;
+        self.remove_unneeded_until(Self::is_time_to_stop)?;
+        if self.unneeded.is_empty() { Ok(()) } else { Err(Exit::Stopped.because(interrupt::REASON)) }
     }
 
     pub(crate) fn tables_of(&self, entry: &Entry) -> anyhow::Result<Attachments> {
@@ -147,13 +157,15 @@ impl Chain<'_> {
         Ok(self.folder.write_all(&all)?)
     }
 
-    /// The copies stay for as long as a resumed command could need them to make later runs again.
+    /// The copies stay for as long as a resumed command could need them to make later runs again. A stop puts their removal off, so
+    /// that it neither fails a save, nor takes the time of one.
     pub(crate) fn remove_copies(&mut self, names: Vec<String>) -> anyhow::Result<()> {
         if self.unsaved.has_runs {
             self.unsaved.discarded.extend(names);
             return Ok(());
         }
-        self.remove_now(&names)
+        self.unneeded.extend(names);
+        self.remove_unneeded_until(|chain| chain.interrupt.is_raised())
     }
 }
 
@@ -161,7 +173,9 @@ impl Drop for Chain<'_> {
     /// Whatever stopped the command is what to tell, and what cannot be saved is made again.
     fn drop(&mut self) {
         if self.expected.is_none() {
-            self.save_runs().ok();
+            // What a deadline leaves of the time is for the report.
+            let is_due = self.time_left() == Some(Duration::ZERO);
+            if is_due { self.save_runs() } else { self.save_and_clear() }.ok();
         }
     }
 }
