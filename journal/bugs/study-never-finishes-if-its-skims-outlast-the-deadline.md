@@ -8,7 +8,8 @@
 
 **Fix.** A stop closes both files as far as they have come, and keeps them with the rows that had been found beyond. `resume` copies their packed blocks, and goes on. Skims that are whole are not written again. To save each block as it came would have doubled the writing for every study, and to keep only the searches would have left the encoding to be repeated.
 
-**Test.** `short_nights_add_up_to_the_skims`, in `crates/cli/tests/end_to_end/renewed_folders.rs`, which demands the bytes of an undisturbed study, but for Parquet's footer.
-It first demanded that too, and so failed whenever a stop came after a whole group of rows. In 40 of 47 tries the footer was 160 bytes shorter, for a reason that was not traced. In all 47, every other byte was the same, and pyarrow read the same table.
+**Test.** `short_nights_add_up_to_the_skims`, in `crates/cli/tests/end_to_end/renewed_folders.rs`, which demands the bytes of an undisturbed study.
+At first it failed whenever a stop came after a whole group of rows, since Parquet's footer was then 160 bytes shorter. The library writes each number column's least and greatest values twice, the second time in the fields that
+old readers know. Its reader forgets that it did, so a copied group lacked those fields. They are now put back, and `a_file_is_the_same_however_many_of_its_groups_were_copied` tries every type of column.
 
 **Cost.** Nothing without a stop. A stop syncs the two files, and each `resume` copies them once.

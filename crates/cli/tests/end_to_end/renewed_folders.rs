@@ -200,15 +200,7 @@ fn short_nights_add_up_to_the_skims() {
     });
     assert!(nights.is_some_and(|nights| nights > 1), "{nights:?} nights of a quarter of {whole:?}");
     for name in ["skims.parquet", "skims.omx"] {
-        let [own, calm] = ["nights", "calm"].map(|out| {
-            let mut bytes = fs::read(rig.path(out).join(name)).unwrap();
-            // Parquet's footer is a little shorter for groups that were copied. All their pages and indexes come before it.
-            if let Some(rest) = bytes.strip_suffix(b"PAR1") {
-                let (rest, &footer) = rest.split_last_chunk().unwrap();
-                bytes.truncate(rest.len() - u32::from_le_bytes(footer) as usize);
-            }
-            bytes
-        });
+        let [own, calm] = ["nights", "calm"].map(|out| fs::read(rig.path(out).join(name)).unwrap());
         assert!(own == calm, "{name}");
     }
     assert!(!rig.path("nights/unfinished-skims").exists());

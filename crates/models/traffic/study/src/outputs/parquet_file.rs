@@ -11,8 +11,11 @@ use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::writer::ColumnCloseResult;
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataOptions, ParquetMetaDataReader};
+use parquet::file::metadata::{
+    ColumnChunkMetaData, PageIndexPolicy, ParquetMetaDataOptions, ParquetMetaDataReader,
+};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
+use parquet::file::statistics::Statistics;
 use parquet::file::writer::SerializedFileWriter;
 use tidewarp_results::Writer;
 
@@ -159,7 +162,7 @@ impl LargeFile {
                 let chunk = ColumnCloseResult {
                     bytes_written: column.compressed_size() as u64,
                     rows_written: old.num_rows() as u64,
-                    metadata: column.clone(),
+                    metadata: as_written(column)?,
                     bloom_filter: None,
                     column_index: pages.and_then(|it| it.column_index(number, place)).cloned(),
                     offset_index: pages.and_then(|it| it.offset_index(number, place)).cloned(),
@@ -173,5 +176,52 @@ impl LargeFile {
 
     pub fn close(self) -> Result<()> {
         Ok(self.file.close().map(drop)?)
+    }
+}
+
+/// The writer gives a number's bounds twice, the second time for old readers, and the reader forgets that it did.
+fn as_written(column: &ColumnChunkMetaData) -> Result<ColumnChunkMetaData> {
+    let is_twice = column.column_descr().sort_order().is_signed();
+    let statistics = match column.statistics().cloned() {
+        Some(Statistics::Int64(it)) => it.with_backwards_compatible_min_max(is_twice).into(),
+        Some(Statistics::Float(it)) => it.with_backwards_compatible_min_max(is_twice).into(),
+        Some(Statistics::Double(it)) => it.with_backwards_compatible_min_max(is_twice).into(),
+        _ => return Ok(column.clone()),
+    };
+    Ok(column.clone().into_builder().set_statistics(statistics).build()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn columns(first: u32) -> Columns {
+        let rows = Vec::from_iter(first..first + 50);
+        vec![
+            column("flag", &rows, |it| it % 2 == 0),
+            column("whole", &rows, |&it| it),
+            column("perhaps", &rows, |&it| (it % 3 > 0).then_some(i64::from(it))),
+            column("single", &rows, |&it| (it % 5 > 0).then_some(it as f32)),
+            column("double", &rows, |&it| f64::from(it)),
+            column("text", &rows, ToString::to_string),
+        ]
+    }
+
+    #[test]
+    fn a_file_is_the_same_however_many_of_its_groups_were_copied() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |copied: u32| folder.path().join(copied.to_string());
+        for copied in 0..=3 {
+            let mut file = LargeFile::create(&path(copied), columns(0)).unwrap();
+            if copied > 0 {
+                file.copy_groups(&path(copied - 1), copied as usize, &|| Ok(())).unwrap();
+            }
+            for group in copied..3 {
+                let encoded = file.encoder()(&mut std::iter::once(columns(100 * group))).unwrap();
+                file.append(encoded).unwrap();
+            }
+            file.close().unwrap();
+            assert!(std::fs::read(path(copied)).unwrap() == std::fs::read(path(0)).unwrap(), "{copied}");
+        }
     }
 }
