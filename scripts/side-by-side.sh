@@ -75,7 +75,22 @@ slowest_tests() {
         s/^played (.*) in ([0-9]+) s$/\2 s  the story \1/p' | sort --numeric-sort --reverse | sed -n 1,25p
 }
 
-# report STAGE...: prints the end of each log, the whole of each that failed, and the summary. Fails if any stage did.
+# failures_in LOG: the tests that failed, each with the start of its message. For a log that is not nextest's or pytest's, its end.
+failures_in() {
+    local found
+    found=$(awk '
+        /^ *(FAIL|TIMEOUT|ABORT|SIG[A-Z]+) \[/ { sub(/^[^]]*\] +(\([^)]*\) +)?/, ""); if (!seen[$0]++) print; left = 0; next }
+        /panicked at / { left = 5 }
+        /^ *(note: run with|stack backtrace)/ { left = 0 }
+        /^___+ .* ___+$/ { print $2; errors = 4 }
+        left > 0 && NF { left--; print }
+        /^E  / && errors > 0 { errors--; print }
+        /^(FAILED|ERROR) .*::/' "$1")
+    if [ -n "$found" ]; then head -n 20 <<<"$found"; else tail -n 12 "$1"; fi | cut -c 1-240
+}
+
+# report STAGE...: prints the end of each log, all but the passed tests of each that failed, and the summary. The failures come
+# again last, since often only the end is kept. Fails if any stage did.
 report() {
     local stage failed=()
     for stage; do
@@ -89,7 +104,7 @@ report() {
     done
     for stage in "${failed[@]}"; do
         echo "==== $stage FAILED: $logs/$stage.log"
-        cat "$logs/$stage.log" || true
+        grep -av '^ *PASS \[' "$logs/$stage.log" || true
     done
     echo "==== The slowest tests"
     slowest_tests "$@" || true
@@ -97,5 +112,9 @@ report() {
     cat "$logs/groups" 2>/dev/null || true
     for stage; do cat "$logs/$stage.verdict"; done
     echo "$SECONDS s in all"
+    for stage in "${failed[@]}"; do
+        echo "==== What failed in $stage"
+        failures_in "$logs/$stage.log" || true
+    done
     [ ${#failed[@]} = 0 ]
 }
