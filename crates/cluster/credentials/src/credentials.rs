@@ -111,6 +111,11 @@ impl Credentials {
         self.api_server.clone()
     }
 
+    /// What only a node of this cluster can make of these words. It is as long as [`Token::random`].
+    pub fn sign(&self, words: &[u8]) -> Token {
+        Token::signature(self.authority.key.trim(), words)
+    }
+
     pub fn token(&self) -> &Token {
         &self.token
     }

@@ -25,9 +25,11 @@ impl Token {
 
     /// The token that only reads. It follows from this one, so agents need no further file, but does not lead back to it.
     pub fn for_readers(&self) -> Self {
-        Self::spelling(
-            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes()), b"read-only").as_ref(),
-        )
+        Self::signature(&self.0, b"read-only")
+    }
+
+    pub(crate) fn signature(secret: &str, words: &[u8]) -> Self {
+        Self::spelling(hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()), words).as_ref())
     }
 
     /// Ignores surrounding white space, such as a file's last newline.

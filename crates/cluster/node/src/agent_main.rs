@@ -17,7 +17,7 @@ use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_checkpoint::{ClusterId, PieceStore};
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
-use tidewarp_messages::AgentConfig;
+use tidewarp_messages::{AgentConfig, CoreSet};
 use tidewarp_model::hash::mix;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,6 +37,7 @@ use crate::os::{SharedStorage, build, data_folder, room, speed};
 use crate::saved::{Home, Portion, WrongLine, open_volume, unreadable_catalog};
 use crate::transport::doors::Doors;
 use crate::transport::net;
+use crate::transport::siblings::{self, Lender};
 
 /// How long an agent's last life may take to let go of its folder and its port.
 const HANDOVER: Duration = Duration::from_secs(5);
@@ -110,6 +111,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let awaited = [&identity.address].into_iter().chain(identity.hosts.iter().take(5));
     let awaited =
         Vec::from_iter(awaited.chain(saved.catalog.catalog.guests()).chain(&identity.hosts).cloned());
+    let core_set = crate::os::host_sample::core_set(chassis());
     let config = AgentConfig {
         clock_origin: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
         cluster: home.as_ref().map(|_| line.cluster()),
@@ -124,7 +126,8 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         zone: options.zone.as_deref().map(Into::into),
         chassis: chassis(),
         store: options.store.as_deref().map(store_id),
-        core_set: crate::os::host_sample::core_set(chassis()),
+        // Agents of a cluster must first prove that they share one.
+        core_set: core_set.filter(|_| is_local),
         machine_timeout: options.machine_timeout(),
 
         is_voter: coordination.is_one_of_few_voters,
@@ -201,11 +204,25 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     };
     transfer.spawn(room::report(context.room.clone(), handle.clone()));
     let server = Arc::new(Server::new(context)?);
+    let lender = Lender::default();
+    if let Some(looks) = core_set.filter(|_| !is_local) {
+        let _runtime = transfer.enter();
+        if let Err(error) = lender.open(config.incarnation, &credentials) {
+            tracing::warn!(%error, "cannot share memory with other agents on this computer");
+        } else {
+            let (agent, credentials) = (handle.clone(), credentials.clone());
+            transfer.spawn(async move {
+                let id = siblings::recognise(looks.id ^ mix(config.build), &credentials).await;
+                agent.tell(AgentInput::CoreSet(CoreSet { id, ..looks })).await;
+            });
+        }
+    }
     let site = Site {
         archive: server.archive(),
         transfer: transfer.handle().clone(),
         credentials: credentials.clone(),
         reach,
+        lender,
         budget_bytes: options.memory.as_u64(),
     };
     transfer.block_on(async {

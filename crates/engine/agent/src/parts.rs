@@ -2,6 +2,7 @@
 //!
 //! The coordinator divides each table's new rows into slices, and names a maker for each. Every machine sends each
 //! maker the blocks that may hold its rows, and the maker merges them into a Parquet part, or onto the table's tail.
+//! A computer's head does that sending for its siblings too.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,9 @@ pub struct Parts {
     /// The orders for this machine, and once it has them, the number of machines that it must hear from.
     orders: Vec<(u32, Table, PartOrder)>,
     machines: Option<usize>,
+    /// On a head: each order's maker, with the rows that it and its siblings have for that, and how many have given theirs.
+    gathered: Vec<(u32, Vec<Blocks>)>,
+    givers: usize,
 }
 
 impl Parts {
@@ -44,6 +48,8 @@ impl Parts {
             senders: 0,
             orders: Vec::new(),
             machines: None,
+            gathered: Vec::new(),
+            givers: 0,
         }
     }
 
@@ -75,19 +81,41 @@ impl Parts {
     ) {
         let rows = std::mem::take(&mut self.rows);
         let dividers: Vec<Vec<_>> = rows.iter().map(|runs| runs.iter().map(Divider::new).collect()).collect();
-        let mut slices_by_maker = BTreeMap::<u32, Vec<_>>::new();
-        for (number, order) in (0..).zip(orders) {
+        let slices = (0..).zip(orders).map(|(number, order)| {
             let runs = dividers.get(order.table as usize).into_iter().flatten();
             let overlapping = runs.map(|run| run.blocks_of(&order.slice)).filter(|it| !it.spans().is_empty());
-            slices_by_maker.entry(order.maker).or_default().push((number, overlapping.collect()));
-        }
-        for (maker, slices) in slices_by_maker {
-            outbox.tell(&tree.members[maker as usize], self.epoch, ToAgent::Rows { slices });
+            (number, overlapping.collect())
+        });
+        let (head, slices) = (tree.heads[rank] as usize, slices.collect());
+        if head == rank {
+            self.gathered = orders.iter().map(|order| (order.maker, Vec::new())).collect();
+            self.gather(tree, rank, slices, outbox);
+        } else {
+            outbox.tell(&tree.members[head], self.epoch, ToAgent::Rows { slices });
         }
         let own = (0..).zip(orders).filter(|(_, order)| order.maker as usize == rank);
         let own = own.map(|(number, order)| (number, tables[order.table as usize].clone(), order.clone()));
-        (self.orders, self.machines) = (own.collect(), Some(tree.members.len()));
+        (self.orders, self.machines) = (own.collect(), Some(tree.computers().count()));
         self.make_if_complete(outbox);
+    }
+
+    /// Takes the rows of one agent of this head's computer, and with the last of them sends each maker all that it needs.
+    pub fn gather(&mut self, tree: &Tree, rank: usize, slices: Vec<(u32, Vec<Blocks>)>, outbox: &mut Outbox) {
+        for (order, rows) in slices {
+            if let Some((_, all)) = self.gathered.get_mut(order as usize) {
+                all.extend(rows);
+            }
+        }
+        self.givers += 1;
+        if self.givers == tree.computer_of(rank).len() {
+            let mut slices_by_maker = BTreeMap::<u32, Vec<_>>::new();
+            for (number, (maker, rows)) in (0..).zip(self.gathered.drain(..)) {
+                slices_by_maker.entry(maker).or_default().push((number, rows));
+            }
+            for (maker, slices) in slices_by_maker {
+                outbox.tell(&tree.members[maker as usize], self.epoch, ToAgent::Rows { slices });
+            }
+        }
     }
 
     pub fn take_rows(&mut self, slices: Vec<(u32, Vec<Blocks>)>, outbox: &mut Outbox) {

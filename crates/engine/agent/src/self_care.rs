@@ -7,6 +7,7 @@ use tidewarp_checkpoint::EpochId;
 use tidewarp_messages::{Ailment, DiskFault, Fitness, Speed, ToCoordinator, TroubleSource, timing};
 use tidewarp_model::WorkerId;
 
+use super::local_workers::LocalWorkers;
 use super::vigil::Finding;
 use super::{Agent, Usage, member_with_workers_of};
 
@@ -160,7 +161,10 @@ impl Agent {
     /// Workers for each core.
     pub(super) fn crowding(&self) -> f32 {
         let workers = self.members.values().filter_map(|member| member.local_workers.as_ref());
-        workers.filter(|it| !it.is_paused()).map(|workers| workers.workers()).sum::<usize>() as f32
-            / self.config.cores.max(1) as f32
+        let for_each_core = |it: &LocalWorkers| {
+            let shared = self.config.core_set.filter(|_| it.workers_of_computer() > it.workers());
+            it.workers_of_computer() as f32 / shared.map_or(self.config.cores, |it| it.count).max(1) as f32
+        };
+        workers.filter(|it| !it.is_paused()).map(for_each_core).sum()
     }
 }

@@ -50,7 +50,7 @@ fn complaint_beside(
         most_bundles: 1,
     };
     let (mut now, pace) = (Duration::ZERO, Pace { step: 1, window: 1, slack: 0 });
-    let mut workers = LocalWorkers::new(now, epoch(1), &tree, 0, Arc::new(work), outbox);
+    let mut workers = LocalWorkers::new(now, epoch(1), (&tree, 0), &[1], Arc::new(work), outbox);
     let poll = Poll {
         round: 1,
         gvt: 0,

@@ -15,6 +15,7 @@ mod breach;
 mod census;
 mod checkpoint;
 mod commands;
+mod computers;
 mod confirmation;
 mod context;
 mod cut_schedule;

@@ -6,7 +6,7 @@ use tidewarp_rows::{BlockIndex, PartSizes, Slice};
 
 /// One machine in this many makes no parts.
 const SPARED: usize = 4;
-/// Every machine needs a connection to every maker, so in a larger run the same ones take turns.
+/// Every head needs a connection to every maker, so in a larger run the same ones take turns.
 const MOST_MAKERS: usize = 128;
 
 /// The orders that save each table's new rows, in the order of the rows. Fails if no member holds a tail.
@@ -20,8 +20,11 @@ pub fn plan(
     tree: &Tree,
     by_promptness: &[usize],
 ) -> Result<Vec<PartOrder>, String> {
-    let stride = by_promptness.len().div_ceil(MOST_MAKERS);
-    let is_maker = |&rank: &usize| rank % stride == last.run().0 as usize % stride;
+    let heads = Vec::from_iter(tree.computers());
+    let stride = heads.len().div_ceil(MOST_MAKERS);
+    let is_maker = |rank: &usize| {
+        heads.binary_search(rank).is_ok_and(|at| at % stride == last.run().0 as usize % stride)
+    };
     let mut makers = Vec::from_iter(by_promptness.iter().copied().filter(is_maker));
     makers.truncate(makers.len() - makers.len() / SPARED);
     let tails =

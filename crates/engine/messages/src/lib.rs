@@ -17,6 +17,7 @@ mod neighbours;
 mod post;
 mod provenance;
 mod rating;
+mod receipt;
 pub mod repair;
 mod round;
 pub mod timing;
@@ -39,7 +40,9 @@ pub use neighbours::{nearest, neighbours, partners};
 pub use post::Post;
 pub use provenance::Provenance;
 pub use rating::{Fitness, Rating, Speed};
+pub use receipt::Receipt;
 pub use round::{Measurement, Pace, Poll, Report, Tally};
+pub use tidewarp_balance::CoreSet;
 pub use tree::Tree;
 
 /// The bytes of anything that goes on a wire.

@@ -10,30 +10,50 @@ const MOST_IN_ONE_LEVEL: usize = 16;
 const GREATEST_FAN_OUT: usize = 32;
 
 /// A member's *rank* is its position in the list.
+///
+/// Members that work as one machine are *siblings*. They follow each other, and the first is their *head*. Only heads are
+/// joined to other computers, and each has its siblings among its children. A member with no sibling is its own head.
 #[derive(Clone)]
 pub struct Tree {
     pub members: Arc<[Address]>,
     /// By rank.
     pub copysets: Arc<[Vec<u32>]>,
+    /// By rank, that of the member's head.
+    pub heads: Arc<[u32]>,
     copies: usize,
     ranks: Arc<BTreeMap<Address, usize>>,
-    /// The members from the root down, level by level.
-    places: Arc<[Address]>,
-    places_by_rank: Arc<[usize]>,
+    /// Both by rank. The coordinator's children come last.
+    parents: Arc<[Option<usize>]>,
+    children: Arc<[Vec<Address>]>,
 }
 
 impl Tree {
+    /// Of members that have no siblings.
     pub fn new(members: Arc<[Address]>, copysets: Arc<[Vec<u32>]>) -> Self {
-        let order = ranks_by_place(members.len());
-        let mut places_by_rank = vec![0; members.len()];
-        order.iter().zip(0..).for_each(|(&rank, place)| places_by_rank[rank] = place);
+        let heads = (0..members.len() as u32).collect();
+        Self::by_computer(members, copysets, heads)
+    }
+
+    /// Takes the rank of each member's head.
+    pub fn by_computer(members: Arc<[Address]>, copysets: Arc<[Vec<u32>]>, heads: Arc<[u32]>) -> Self {
+        let (tops, siblings): (Vec<_>, Vec<_>) = (0..members.len()).partition(|&it| heads[it] as usize == it);
+        let places = Vec::from_iter(ranks_by_place(tops.len()).into_iter().map(|it| tops[it]));
+        let above = |place: usize| (place / fan_out(tops.len())).checked_sub(1).map(|it| places[it]);
+        let upper = places.iter().enumerate().map(|(place, &rank)| (rank, above(place)));
+        let (mut parents, mut children) = (vec![None; members.len()], vec![Vec::new(); members.len() + 1]);
+        // Other computers come first, since a poll has further to go there.
+        for (rank, parent) in upper.chain(siblings.into_iter().map(|it| (it, Some(heads[it] as usize)))) {
+            parents[rank] = parent;
+            children[parent.unwrap_or(members.len())].push(members[rank].clone());
+        }
         Self {
             copies: copysets.iter().map(Vec::len).min().unwrap_or(0),
             ranks: Arc::new(members.iter().cloned().zip(0..).collect()),
-            places: order.iter().map(|&rank| members[rank].clone()).collect(),
-            places_by_rank: places_by_rank.into(),
+            parents: parents.into(),
+            children: children.into(),
             members,
             copysets,
+            heads,
         }
     }
 
@@ -43,15 +63,23 @@ impl Tree {
 
     /// The children of a member, or of the coordinator.
     pub fn children(&self, parent: Option<usize>) -> &[Address] {
-        let first = parent.map_or(0, |rank| (self.places_by_rank[rank] + 1) * fan_out(self.members.len()));
-        self.slice(first..first + fan_out(self.members.len()))
+        &self.children[parent.unwrap_or(self.members.len())]
     }
 
     /// `None` is the coordinator.
     pub fn parent(&self, rank: usize) -> Option<&Address> {
-        (self.places_by_rank[rank] / fan_out(self.members.len()))
-            .checked_sub(1)
-            .map(|parent| &self.places[parent])
+        self.parents[rank].map(|parent| &self.members[parent])
+    }
+
+    /// The ranks of a member's head and siblings, and its own.
+    pub fn computer_of(&self, rank: usize) -> Range<usize> {
+        let head = self.heads[rank];
+        head as usize..self.heads.partition_point(|&it| it <= head)
+    }
+
+    /// The ranks of the heads.
+    pub fn computers(&self) -> impl Iterator<Item = usize> {
+        (0..self.members.len()).filter(|&rank| self.heads[rank] as usize == rank)
     }
 
     /// The machines that keep a member's pieces, itself among them.
@@ -62,10 +90,6 @@ impl Tree {
     /// A member with no zone may keep one more.
     pub fn copies(&self) -> usize {
         self.copies
-    }
-
-    fn slice(&self, places: Range<usize>) -> &[Address] {
-        &self.places[places.start.min(self.places.len())..places.end.min(self.places.len())]
     }
 }
 
@@ -86,6 +110,21 @@ fn ranks_by_place(members: usize) -> Vec<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn computers_are_joined_as_if_each_had_one_agent() {
+        let names = |step| (0..600).step_by(step).map(|rank| rank.to_string().into()).collect();
+        let tree = Tree::by_computer(names(1), [].into(), (0..600).map(|rank| rank - rank % 6).collect());
+        let alone = Tree::new(names(6), [].into());
+        assert_eq!(tree.children(None), alone.children(None));
+        for (computer, head) in tree.computers().enumerate() {
+            let siblings = &tree.members[head + 1..head + 6];
+            assert_eq!(tree.children(Some(head)), [alone.children(Some(computer)), siblings].concat());
+            assert_eq!(tree.parent(head), alone.parent(computer));
+            assert_eq!(tree.parent(head + 5), Some(&tree.members[head]));
+            assert_eq!(tree.computer_of(head + 5), head..head + 6);
+        }
+    }
 
     #[test]
     fn six_hundred_members_are_two_levels_deep_and_their_parents_lie_apart() {

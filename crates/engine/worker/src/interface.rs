@@ -21,10 +21,11 @@ pub struct Assignment {
     #[serde(with = "tidewarp_format::tolerant")]
     pub settings: Settings,
     pub gvt: Time,
-    /// Each machine and its number of workers.
+    /// Each machine and its number of workers. A computer's head stands for it here, and its siblings have none.
     pub machines: Vec<(Address, u32)>,
-    /// The workers that other agents run on the same cores.
+    /// The workers that other agents run on the same cores, though not as one machine with this one.
     pub workers_beside: u32,
+    pub siblings: Option<Siblings>,
     pub owners: Vec<WorkerId>,
     /// `None` at the start of a run.
     pub saved_tiles: Option<Vec<Parcel>>,
@@ -32,7 +33,27 @@ pub struct Assignment {
     pub is_wary: bool,
 }
 
+/// For a machine whose workers belong to several agents. Its head has the first of them, the shared memory and the relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Siblings {
+    pub head: Address,
+    /// Which process that is.
+    pub incarnation: u64,
+    /// Those of this worker's own agent.
+    pub workers: Range<WorkerId>,
+}
+
 impl Assignment {
+    /// The workers of the same agent, this one among them.
+    pub fn agents_workers(&self) -> Range<WorkerId> {
+        self.siblings.as_ref().map_or_else(|| self.local_workers(), |it| it.workers.clone())
+    }
+
+    /// Unless this worker's own agent has the relay.
+    pub fn other_head(&self) -> Option<&Siblings> {
+        self.siblings.as_ref().filter(|it| it.workers.start != self.local_workers().start)
+    }
+
     /// The threads that keep this machine's cores busy. If there are more of them than cores, frames wait for a batch.
     /// Among many machines the relay's packets take as much time as a worker's events: see `journal/where-time-goes.md`.
     pub fn busy_threads(&self) -> usize {

@@ -116,6 +116,7 @@ impl Trial {
             owners: (0..tiles).map(|tile| tile * workers / tiles).collect(),
             saved_tiles: None,
             workers_beside: 0,
+            siblings: None,
             is_wary: self.is_wary,
         };
         (heap.charge(|| Worker::new(assignment(), &catalog, &mut Clock).unwrap()), heap)

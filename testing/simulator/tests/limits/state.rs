@@ -141,6 +141,7 @@ fn a_state_that_is_far_too_large_is_not_built() {
         owners: vec![0; simulation.spec().tiles() as usize],
         saved_tiles: None,
         workers_beside: 0,
+        siblings: None,
         is_wary: false,
     };
     let (catalog, mut heap): (Catalog, _) = (Arc::new(move |_| Ok(simulation.clone())), Account::default());
@@ -165,6 +166,7 @@ fn a_state_that_outgrows_the_budget_in_one_tick_is_measured_in_time() {
             owners: vec![0; Model::spec(&model).tiles() as usize],
             saved_tiles: None,
             workers_beside: 0,
+            siblings: None,
             is_wary: false,
         };
         let (catalog, mut heap): (Catalog, _) = (Arc::new(move |_| Ok(Arc::new(model))), Account::default());
@@ -216,6 +218,7 @@ fn a_cut_of_a_state_that_does_not_compress_keeps_to_the_budget() {
             owners: vec![0; all as usize],
             saved_tiles: None,
             workers_beside: 0,
+            siblings: None,
             is_wary: false,
         };
         let (catalog, mut heap): (Catalog, _) = (Arc::new(move |_| Ok(Arc::new(model))), Account::default());
@@ -259,6 +262,7 @@ fn a_cut_of_one_large_tile_that_is_ahead_of_gvt_keeps_to_the_budget() {
         owners: vec![0],
         saved_tiles: None,
         workers_beside: 0,
+        siblings: None,
         is_wary: false,
     };
     let (catalog, mut heap): (Catalog, _) =

@@ -73,6 +73,7 @@ fn with_no_pacing_a_worker_still_sends_its_events_after_every_step() {
         owners: (0..64).map(|tile| tile % 2).collect(),
         saved_tiles: None,
         workers_beside: 0,
+        siblings: None,
         is_wary: false,
     };
     let mut host: SlowHost = TickingHost(Duration::ZERO);

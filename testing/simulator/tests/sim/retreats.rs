@@ -88,6 +88,7 @@ impl Driven {
             owners: vec![0, 0, 0, LISTENER, WAKER, LAGGARD],
             saved_tiles: None,
             workers_beside: 0,
+            siblings: None,
             is_wary: false,
         };
         Self {

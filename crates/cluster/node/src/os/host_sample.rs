@@ -82,7 +82,9 @@ impl ForeignLoad {
 pub(crate) fn core_set(chassis: u128) -> Option<CoreSet> {
     let cores = sched_getaffinity(None).ok().filter(|_| chassis != 0)?;
     let container = (read("/proc/self/cgroup"), fs::read_link("/proc/self/ns/net").ok()?);
-    let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((chassis, cores, container));
+    // Agents that share memory read one clock there, and must not give it to another user.
+    let trust = (fs::read_link("/proc/self/ns/time").ok(), rustix::process::geteuid().as_raw());
+    let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((chassis, cores, container, trust));
     Some(CoreSet { id, count: std::thread::available_parallelism().ok()?.get() as u32 })
 }
 

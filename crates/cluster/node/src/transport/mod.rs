@@ -11,4 +11,5 @@ pub(crate) mod reading;
 pub(crate) mod relay;
 pub(crate) mod shared;
 pub(crate) mod shared_files;
+pub(crate) mod siblings;
 pub(crate) mod unauthenticated;

@@ -225,6 +225,11 @@ impl Roster {
         self.machines.get(machine)?.heartbeat.zone.as_deref()
     }
 
+    /// Of every machine that has spoken in this term, up or not.
+    pub fn core_sets(&self) -> impl Iterator<Item = u64> {
+        self.machines.values().filter_map(|it| Some(it.heartbeat.core_set?.id))
+    }
+
     /// Whether any machine that can keep copies names one.
     pub fn has_zones(&self) -> bool {
         let named = self.machines.iter().filter(|(_, it)| it.heartbeat.zone.is_some());

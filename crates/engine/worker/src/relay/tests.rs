@@ -19,6 +19,7 @@ fn relay() -> Relay {
         owners: Vec::new(),
         saved_tiles: None,
         workers_beside: 0,
+        siblings: None,
         is_wary: false,
     };
     Relay::new(&assignment, LIMIT)

@@ -12,7 +12,7 @@ use tidewarp_checkpoint::{Parcel, Spool};
 use tidewarp_coordinator::open_scenario;
 use tidewarp_model::Scenario;
 use tidewarp_process::kills_for_memory;
-use tidewarp_worker::{Assignment, Notice};
+use tidewarp_worker::{Assignment, Notice, RelayFailure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::WriteHalf;
@@ -25,6 +25,7 @@ use crate::agent::handle::Handle;
 use crate::os::spool::RealSpool;
 use crate::transport::shared::{Segment, Signal};
 use crate::transport::shared_files::SharedFiles;
+use crate::transport::siblings::Lease;
 use crate::transport::{descriptors, framing, parcels};
 use crate::worker::{INPUT_GONE, Setup};
 
@@ -79,8 +80,7 @@ pub(super) struct WorkerProcess {
     pub agent: Handle,
     pub pool: Pool,
     pub supply: Arc<Supply>,
-    pub setup: Setup,
-    pub segment: Arc<Segment>,
+    pub lease: Arc<Lease>,
     /// What [`kills_for_memory`] gave as the epoch began.
     pub earlier_kills: u64,
     /// It closes when the epoch is over.
@@ -96,13 +96,27 @@ impl WorkerProcess {
         orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<Option<String>> {
         let (epoch, worker) = (assignment.epoch, assignment.worker);
+        let mut epoch_end = self.epoch_end.clone();
+        let segment = tokio::select! {
+            biased;
+            segment = self.lease.segment() => segment,
+            _ = epoch_end.changed() => return Ok(None),
+        };
+        let segment = match segment {
+            Ok(segment) => segment,
+            Err(head) => {
+                let notice = Notice::RelayFailed(RelayFailure::ChannelBroke(head));
+                self.agent.tell(AgentInput::Notice { epoch, worker, notice }).await;
+                return Ok(None);
+            }
+        };
         let Opened { outline, text, files } = scenario.open(&self.agent.spool).await?;
         assignment.scenario =
             Scenario { model_version: assignment.scenario.model_version, ..outline.clone() };
         let mut process = self.pool.take(assignment.settings.memory).await?;
         let listed = process.child.id().map(|pid| self.agent.worker_pids.list(pid, epoch, worker));
         let (mut socket, theirs) = UnixStream::pair()?;
-        let (theirs, [frames, bell]) = (theirs.into_std()?, self.segment.descriptors());
+        let (theirs, [frames, bell]) = (theirs.into_std()?, segment.descriptors());
         theirs.set_nonblocking(false)?;
         socket2::SockRef::from(&theirs).set_send_buffer_size(SOCKET_BYTES)?;
         let supply = self.supply.clone().open(worker)?;
@@ -113,13 +127,12 @@ impl WorkerProcess {
         let contents = Contents { text: text.clone(), ranges: files.ranges.clone() };
         drop((theirs, supply, scenario));
 
-        let mut epoch_end = self.epoch_end.clone();
         tokio::select! {
             biased;
             _ = epoch_end.changed() => {}
-            end = self.converse(&mut process.child, &mut socket, assignment, contents, orders) => return end.map(Some),
+            end = self.converse(&mut process.child, &mut socket, segment, assignment, contents, orders) => return end.map(Some),
         }
-        self.segment.signal(self.segment.layout.endpoint_of(worker), Signal::Stop);
+        segment.signal(segment.layout.endpoint_of(worker), Signal::Stop);
         // Once it is in the pool, another epoch may list it.
         drop(listed);
         self.pool.keep(process, socket);
@@ -131,6 +144,7 @@ impl WorkerProcess {
         &self,
         child: &mut Child,
         socket: &mut UnixStream,
+        segment: &Segment,
         assignment: Box<Assignment>,
         contents: Contents,
         orders: mpsc::UnboundedReceiver<Bytes>,
@@ -147,7 +161,7 @@ impl WorkerProcess {
             tokio::pin!(hear_out);
             tokio::select! {
                 words = &mut hear_out => words,
-                _ = self.instruct(writer, assignment, contents, orders) => hear_out.await,
+                _ = self.instruct(writer, segment, assignment, contents, orders) => hear_out.await,
             }
         };
         let status = child.wait().await?;
@@ -165,12 +179,15 @@ impl WorkerProcess {
     async fn instruct(
         &self,
         mut writer: WriteHalf<'_>,
+        segment: &Segment,
         assignment: Box<Assignment>,
         contents: Contents,
         mut orders: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<()> {
-        let slot = self.segment.layout.endpoint_of(assignment.worker);
-        writer.write_all(&framing::encode(&self.setup)).await?;
+        let slot = segment.layout.endpoint_of(assignment.worker);
+        let spool_folder = self.agent.spool.folder.as_os_str().into();
+        let setup = Setup { agent_pid: std::process::id(), layout: segment.layout, spool_folder };
+        writer.write_all(&framing::encode(&setup)).await?;
         parcels::send(&mut writer, *assignment).await?;
         writer.write_all(&framing::header(contents.text.len())).await?;
         parcels::pour(&mut writer, contents.text).await?;
@@ -179,7 +196,7 @@ impl WorkerProcess {
             // The worker reads only when it is signalled, and an order may be larger than the socket holds.
             while !order.is_empty() {
                 writer.write_buf(&mut order).await?;
-                self.segment.signal(slot, Signal::Orders);
+                segment.signal(slot, Signal::Orders);
             }
         }
         Ok(())

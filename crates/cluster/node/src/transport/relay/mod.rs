@@ -177,6 +177,7 @@ mod tests {
             owners: Vec::new(),
             saved_tiles: None,
             workers_beside: 0,
+            siblings: None,
             is_wary: false,
         };
         let layout = Layout { first_worker: 0, workers: 1, is_crowded: false };
