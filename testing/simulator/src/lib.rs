@@ -23,9 +23,9 @@ pub use case::Case;
 pub use marks::{Ending, Mark, Stop};
 pub use models::{Stress, Subject};
 pub use plan::{
-    Cluster, Disks, FIRST_SEED_OF_CLOCKS, FIRST_SEED_OF_DRAINS, FIRST_SEED_OF_PRIORITIES,
-    FIRST_SEED_OF_SETTINGS, FIRST_SEED_OF_SMALL_RUNS, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Plan,
-    PlannedFault,
+    Cluster, Disks, FIRST_SEED_OF_CLOCKS, FIRST_SEED_OF_COMPUTERS, FIRST_SEED_OF_DRAINS,
+    FIRST_SEED_OF_PRIORITIES, FIRST_SEED_OF_SETTINGS, FIRST_SEED_OF_SMALL_RUNS, FULL_SIZE_EVERY, Fault,
+    LAST_PINNED_SEED, Plan, PlannedFault,
 };
 pub use recording::Recording;
 pub use script::{Aim, Hop, Script, Unscripted};

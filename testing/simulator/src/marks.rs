@@ -55,6 +55,10 @@ pub enum Mark {
     /// A frame came for a sleeping worker, and did not wake it.
     FrameLeftInInbox,
     FrameOvertook,
+    /// A worker used the shared memory and the relay of another agent on its computer.
+    SharedRelay,
+    /// It could not, since that agent had ended.
+    HeadGone,
     /// A worker left its core to siblings that were further behind.
     GaveWay,
     /// A relay passed a frame on towards a third machine.

@@ -19,6 +19,8 @@ pub const FULL_SIZE_EVERY: u64 = 5000;
 /// Tests and planted bugs rely on the plans of the seeds up to this one, so `Plan::add_rarities` leaves them alone.
 pub const LAST_PINNED_SEED: u64 = 20_000;
 
+/// From this seed to the next, several agents share each computer.
+pub const FIRST_SEED_OF_COMPUTERS: u64 = 500_000_000_001;
 /// The plans from this seed on drain machine after machine, with runs in every state.
 pub const FIRST_SEED_OF_DRAINS: u64 = 1_000_000_000_001;
 /// From this one on, the machines' clocks are wrong, and only one plan in three has so many drains.
@@ -58,6 +60,9 @@ pub struct Plan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cluster {
     pub machines: usize,
+    /// By machine, the computer that its agent is on. Any further machine has one to itself.
+    #[serde(default)]
+    pub computers: Vec<usize>,
     pub cores: u32,
     pub memory_bytes: u64,
     #[serde(with = "seconds")]
@@ -288,6 +293,9 @@ impl Plan {
             plan.add_rarities(&mut Rng::new(seed.rotate_left(32) ^ 2));
             plan.add_drains(&mut Rng::new(seed.rotate_left(32) ^ 3));
         }
+        if (FIRST_SEED_OF_COMPUTERS..FIRST_SEED_OF_DRAINS).contains(&seed) {
+            plan.share_computers(&mut Rng::new(seed.rotate_left(32) ^ 11));
+        }
         if seed >= FIRST_SEED_OF_DRAINS && (seed < FIRST_SEED_OF_CLOCKS || seed.is_multiple_of(3)) {
             plan.drain_often(&mut Rng::new(seed.rotate_left(32) ^ 4));
         }
@@ -321,6 +329,21 @@ impl Plan {
         }
         for _ in 0..rng.within(1..=2) {
             self.faults.insert(rng.below(self.faults.len().min(2) + 1), draw_fault(rng, &[Fault::OtherRun]));
+        }
+    }
+
+    /// Siblings stand side by side in the list, or at even distances, or anywhere. Some are killed or paused.
+    fn share_computers(&mut self, rng: &mut Rng) {
+        use Fault::*;
+        let machines = self.cluster.machines.max(rng.within(4..=8) as usize);
+        let (computers, order) = (rng.within(2..=machines as u64 / 2) as usize, rng.below(3));
+        let place =
+            |machine| [machine * computers / machines, machine % computers, rng.below(computers)][order];
+        (self.cluster.machines, self.cluster.computers) = (machines, (0..machines).map(place).collect());
+        for _ in 0..rng.below(4) {
+            let planned =
+                draw_fault(rng, &[KilledAgent, PausedAgent, PausedMachine, KilledWorker, PausedWorker]);
+            self.faults.insert(rng.below(self.faults.len().min(3) + 1), planned);
         }
     }
 
@@ -515,6 +538,7 @@ impl Plan {
         };
         let cluster = Cluster {
             machines: machines as usize,
+            computers: Vec::new(),
             cores,
             memory_bytes: 8 << 30,
             latency: Duration::from_micros(rng.pick(&[200, 2000, 5000, 15_000])),

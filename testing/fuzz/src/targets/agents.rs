@@ -26,6 +26,7 @@ fn plan(seed: u64) -> Plan {
     let latency = Duration::from_millis(8);
     let cluster = Cluster {
         machines: 3,
+        computers: Vec::new(),
         cores: 2,
         latency,
         task_time: latency,

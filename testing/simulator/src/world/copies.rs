@@ -157,6 +157,11 @@ impl World<'_> {
                 assert!(zones >= self.zones_wanted(new), "{} was saved in too few zones", piece.id);
                 let holders = Vec::from_iter(piece.holders.iter().map(|holder| machine_at(holder)));
                 assert!(
+                    !self.lack_a_computer(&holders, new),
+                    "{} was saved on too few computers: {holders:?}",
+                    piece.id
+                );
+                assert!(
                     self.lie_apart(&holders, new) || !self.copies.faults.is_empty(),
                     "{} was saved on machines that are too near in the list: {holders:?}",
                     piece.id
@@ -207,6 +212,9 @@ impl World<'_> {
                     "{name} was left on machines that are too near in the list: {holders:?}"
                 ));
             }
+            if !is_waiting && self.lack_a_computer(&holders, manifest) {
+                return Some(format!("{name} was left on too few computers: {holders:?}"));
+            }
             (self.zones_of(holders.iter().copied()) < self.zones_wanted(manifest))
                 .then(|| format!("{name} was left in too few zones, on {holders:?}"))
         })
@@ -236,8 +244,21 @@ impl World<'_> {
         apart.sort_unstable();
         // Those that have joined are in no list.
         apart.dedup_by(|next, last| *next < hosts && *next < *last + gap);
-        let shares_computers = (1..hosts).any(|it| self.script.chassis_of(it) != it);
+        let shares_computers =
+            !self.plan.cluster.computers.is_empty() || (1..hosts).any(|it| self.script.chassis_of(it) != it);
         apart.len() >= copies || self.plan.zones > 0 || shares_computers
+    }
+
+    /// Zones come first, and may need two agents of one computer.
+    fn lack_a_computer(&self, holders: &[MachineId], manifest: &Manifest) -> bool {
+        let computers = |machines: &[MachineId]| {
+            let is_first =
+                |&at: &usize| !machines[..at].iter().any(|&it| self.are_on_one_computer(it, machines[at]));
+            (0..machines.len()).filter(is_first).count()
+        };
+        !self.plan.cluster.computers.is_empty()
+            && self.plan.zones == 0
+            && computers(holders) < computers(&self.survivors()).min(manifest.settings.copies as usize)
     }
 
     fn zones_wanted(&self, manifest: &Manifest) -> usize {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use tidewarp_agent::{Agent, AgentInput, BlockingTask, Saved};
 use tidewarp_catalog::Item;
 use tidewarp_checkpoint::{Address, ClusterId, EpochId, Manifest};
-use tidewarp_messages::AgentConfig;
 use tidewarp_messages::timing::MEMBER_SILENCE;
+use tidewarp_messages::{AgentConfig, CoreSet};
 use tidewarp_model::WorkerId;
 
 use super::relays::RelayId;
@@ -130,10 +130,11 @@ impl World<'_> {
             return self.calendar.add(machine.read_errors.1, Event::Boot(id));
         };
         let build = machine.installed_build(self.now);
+        let computer = self.plan.cluster.computers.get(id).copied();
         let config = AgentConfig {
-            chassis: self.script.chassis_of(id) as u128,
+            chassis: computer.map_or(self.script.chassis_of(id) as u128, |it| u128::MAX - it as u128),
             store: None,
-            core_set: None,
+            core_set: computer.map(|it| CoreSet { id: it as u64, count: self.plan.cluster.cores }),
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),
             // A case sets the generator for each fault, so it can give a word twice.
@@ -219,6 +220,11 @@ impl World<'_> {
 
     pub(super) fn agent(&mut self, life: Life) -> Option<&mut AgentProcess> {
         self.machines[life.machine].agent.as_mut().filter(|agent| agent.life == life)
+    }
+
+    pub(super) fn are_on_one_computer(&self, one: MachineId, other: MachineId) -> bool {
+        let computers = &self.plan.cluster.computers;
+        one == other || computers.get(one).is_some_and(|it| computers.get(other) == Some(it))
     }
 
     pub(super) fn living_agents(&self) -> Vec<Life> {

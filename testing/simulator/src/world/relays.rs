@@ -2,11 +2,12 @@
 //! a long one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::EpochId;
+use tidewarp_model::WorkerId;
 use tidewarp_worker::{
     Assignment, Notice, OVERDUE_BATCH, Packet, Rank, Relay, RelayFailure, RelayGreeting, Transmit,
     is_batch_ready,
@@ -33,6 +34,8 @@ pub struct Channel {
 
 pub struct Relays {
     threads: Vec<RelayThread>,
+    /// By epoch and head. One may be asked for before the head's own workers start.
+    by_head: BTreeMap<(EpochId, MachineId), RelayId>,
     /// `None` closes the channel.
     channels: Streams<Channel, Option<Vec<u8>>>,
     /// How long a channel outlasts a partition.
@@ -47,7 +50,9 @@ pub struct RelayThread {
     pub agent: Life,
     epoch: EpochId,
     rank: Rank,
-    first_worker: u32,
+    /// All that share its memory, whichever agents they belong to, and those of them that are there.
+    local_workers: Range<WorkerId>,
+    pub workers: BTreeMap<WorkerId, Pid>,
     is_crowded: bool,
     has_started: bool,
     batch: Option<Batch>,
@@ -68,6 +73,7 @@ impl Relays {
     pub fn new(rng: &mut Rng) -> Self {
         Self {
             threads: Vec::new(),
+            by_head: BTreeMap::new(),
             channels: Streams::new(),
             patience: Duration::from_millis(rng.pick(&[300, 8000, 60_000])),
             most_bytes: rng.pick(&[16 << 20, 16 << 20, 2 << 10]),
@@ -90,20 +96,43 @@ impl IndexMut<RelayId> for Relays {
 }
 
 impl World<'_> {
-    /// The first worker of an epoch starts it.
-    pub(super) fn relay_for(&mut self, agent: Life, assignment: &Assignment) -> RelayId {
-        let relays = &mut self.machines[agent.machine].relays;
-        if let Some(&id) = relays.get(&assignment.epoch) {
+    /// The first worker of a computer in an epoch makes it. A sibling gets none if its head has ended.
+    pub(super) fn relay_for(&mut self, agent: Life, assignment: &Assignment) -> Option<RelayId> {
+        let &Assignment { epoch, worker, .. } = assignment;
+        let Some(siblings) = assignment.other_head() else {
+            let id = self.relay_of(agent, assignment);
+            self.machines[agent.machine].relays.insert(epoch, id);
+            return Some(id);
+        };
+        let head = machine_at(&siblings.head);
+        assert!(
+            self.are_on_one_computer(agent.machine, head),
+            "m{} cannot share memory with m{head}",
+            agent.machine
+        );
+        let life =
+            self.machines[head].life().filter(|_| self.machines[head].incarnation == siblings.incarnation);
+        self.mark(if life.is_some() { Mark::SharedRelay } else { Mark::HeadGone });
+        if life.is_none() {
+            let notice = Notice::RelayFailed(RelayFailure::ChannelBroke(siblings.head.clone()));
+            self.tell(Duration::ZERO, agent, AgentInput::Notice { epoch, worker, notice });
+        }
+        Some(self.relay_of(life?, assignment))
+    }
+
+    fn relay_of(&mut self, agent: Life, assignment: &Assignment) -> RelayId {
+        if let Some(&id) = self.relays.by_head.get(&(assignment.epoch, agent.machine)) {
             return id;
         }
-        let (id, workers) = (RelayId(self.relays.threads.len() as u32), assignment.local_workers());
+        let (id, relays) = (RelayId(self.relays.threads.len() as u32), &self.machines[agent.machine].relays);
         let relay = Relay::new(assignment, self.relays.most_bytes);
         let thread = RelayThread {
             rank: relay.rank(),
             state: Some(relay),
             agent,
             epoch: assignment.epoch,
-            first_worker: workers.start,
+            local_workers: assignment.local_workers(),
+            workers: BTreeMap::new(),
             is_crowded: !relays.is_empty() || assignment.busy_threads() > self.plan.cluster.cores as usize,
             has_started: false,
             batch: None,
@@ -111,7 +140,7 @@ impl World<'_> {
             turn_at: Duration::MAX,
         };
         self.relays.threads.push(thread);
-        relays.insert(assignment.epoch, id);
+        self.relays.by_head.insert((assignment.epoch, agent.machine), id);
         id
     }
 
@@ -130,7 +159,7 @@ impl World<'_> {
 
     fn fail_relay(&mut self, id: RelayId, failure: RelayFailure) {
         assert!(!matches!(failure, RelayFailure::Other(_)), "a relay failed: {failure:?}");
-        let RelayThread { agent, epoch, first_worker: worker, .. } = self.relays[id];
+        let RelayThread { agent, epoch, local_workers: Range { start: worker, .. }, .. } = self.relays[id];
         self.relays[id].state = None;
         self.tell(
             Duration::ZERO,
@@ -149,11 +178,10 @@ impl World<'_> {
     /// Takes what a worker has written to shared memory at the end of a slice of work.
     pub(super) fn post(&mut self, pid: Pid, bytes: &[u8]) {
         let (id, now) = (self.workers[pid].relay, self.now);
-        let RelayThread { agent, epoch, .. } = self.relays[id];
         let mut is_urgent = false;
         Packet::split(bytes, &mut |packet| {
-            if self.machines[agent.machine].workers.contains_key(&(epoch, packet.to)) {
-                return self.put_in_inbox(agent.machine, epoch, packet);
+            if self.relays[id].local_workers.contains(&packet.to) {
+                return self.put_in_inbox(id, packet);
             }
             let begin = || Batch { began: now, bytes: Vec::new(), posters: BTreeSet::new(), is_ready: false };
             let batch = self.relays[id].batch.get_or_insert_with(begin);
@@ -165,11 +193,10 @@ impl World<'_> {
     }
 
     fn wake_relay_if_ready(&mut self, id: RelayId, is_urgent: bool) {
-        let RelayThread { batch: Some(batch), agent, epoch, is_crowded, .. } = &mut self.relays[id] else {
+        let RelayThread { batch: Some(batch), workers, is_crowded, .. } = &mut self.relays[id] else {
             return;
         };
-        let workers = self.machines[agent.machine].workers.range((*epoch, 0)..=(*epoch, u32::MAX));
-        let have_posted = workers.map(|(_, pid)| batch.posters.contains(pid));
+        let have_posted = workers.values().map(|pid| batch.posters.contains(pid));
         batch.is_ready |= is_batch_ready(*is_crowded, is_urgent, have_posted);
         let due = if batch.is_ready { self.now } else { batch.began + OVERDUE_BATCH };
         self.wake_relay(id, due);
@@ -258,13 +285,13 @@ impl World<'_> {
     }
 
     fn take_batch(&mut self, id: RelayId, from: Rank, bytes: &[u8]) {
-        let RelayThread { agent, epoch, has_started, .. } = self.relays[id];
+        let has_started = self.relays[id].has_started;
         let Some(mut relay) = self.relays[id].state.take() else { return };
         let mut passing = 0;
         Packet::split(bytes, &mut |_| passing += 1);
         let taken = relay.handle_link(self.now, from, bytes, |packet| {
             passing -= 1;
-            self.put_in_inbox(agent.machine, epoch, packet);
+            self.put_in_inbox(id, packet);
         });
         taken.expect("a relay failed on a sound batch");
         self.wake_relay(id, relay.next_transmit().unwrap_or(Duration::MAX));

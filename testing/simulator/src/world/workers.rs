@@ -199,7 +199,7 @@ impl IndexMut<Pid> for Workers {
 
 impl World<'_> {
     pub(super) fn start_worker(&mut self, agent: Life, assignment: Assignment) {
-        let relay = self.relay_for(agent, &assignment);
+        let Some(relay) = self.relay_for(agent, &assignment) else { return };
         let (pid, machine) = (Pid(self.workers.processes.len() as u32), &mut self.machines[agent.machine]);
         let (epoch, id) = (assignment.epoch, assignment.worker);
         let (assignment, now) = (self.network.carry(assignment), self.now + self.rng.millis(1..30));
@@ -227,6 +227,7 @@ impl World<'_> {
         clock.glance();
         clock.call_time = self.script.time_for_a_call();
         machine.workers.insert((epoch, id), pid);
+        self.relays[relay].workers.insert(id, pid);
         self.workers.processes.push(WorkerProcess {
             state: Some(Box::new(worker)),
             machine: agent.machine,
@@ -279,6 +280,7 @@ impl World<'_> {
     pub(super) fn stop_workers(&mut self, machine: MachineId, epoch: Option<EpochId>, has_power: bool) {
         for pid in self.workers_on(machine, epoch) {
             self.machines[machine].workers.retain(|_, other| *other != pid);
+            self.relays[self.workers[pid].relay].workers.remove(&self.workers[pid].id);
             self.workers.notices.empty(pid);
             self.workers[pid].state = None;
         }
@@ -356,8 +358,8 @@ impl World<'_> {
         packets.into_iter().for_each(|packets| self.post(pid, &packets));
     }
 
-    pub(super) fn put_in_inbox(&mut self, machine: MachineId, epoch: EpochId, packet: Packet) {
-        let Some(&pid) = self.machines[machine].workers.get(&(epoch, packet.to)) else { return };
+    pub(super) fn put_in_inbox(&mut self, relay: RelayId, packet: Packet) {
+        let Some(&pid) = self.relays[relay].workers.get(&packet.to) else { return };
         let Packet { origin: origin @ Origin { from, .. }, to, frame } = packet;
         if self.workers.held_frames.peek((pid, from)).is_none()
             && self.script.admits(Hop { from, to }, &open(frame))
@@ -429,9 +431,17 @@ impl World<'_> {
         }
     }
 
+    /// Those that share its memory, itself among them.
+    fn workers_beside(&self, pid: Pid) -> Vec<Pid> {
+        self.relays[self.workers[pid].relay].workers.values().copied().collect()
+    }
+
     fn last_turn_beside(&self, pid: Pid) -> Time {
-        let siblings = self.workers_on(self.workers[pid].machine, Some(self.workers[pid].epoch));
-        let others = siblings.into_iter().filter(|&other| other != pid).map(|other| &self.workers[other]);
+        let others = self
+            .workers_beside(pid)
+            .into_iter()
+            .filter(|&other| other != pid)
+            .map(|other| &self.workers[other]);
         let ready = others.filter(|other| other.gives_way || !other.is_asleep());
         last_turn(
             &mut Vec::from_iter(ready.map(|other| other.clock.position)),
@@ -440,7 +450,7 @@ impl World<'_> {
     }
 
     fn pass_on_turn(&mut self, pid: Pid) {
-        for other in self.workers_on(self.workers[pid].machine, Some(self.workers[pid].epoch)) {
+        for other in self.workers_beside(pid) {
             if self.workers[other].gives_way
                 && self.workers[other].clock.position <= self.last_turn_beside(other)
             {

@@ -61,6 +61,7 @@ pub fn quiet_plan(seed: u64) -> Plan {
     };
     let cluster = Cluster {
         machines: WORKERS as usize,
+        computers: Vec::new(),
         cores: 1,
         memory_bytes: 8 << 30,
         latency: Duration::from_millis(2),
