@@ -34,6 +34,7 @@ mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
 mod scenarios;
+mod siblings;
 mod speeds;
 #[path = "../../../cluster/register/tests/processes/stopped.rs"]
 mod stopped;

@@ -214,6 +214,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
             transfer.spawn(async move {
                 let id = siblings::recognise(looks.id ^ mix(config.build), &credentials).await;
                 agent.tell(AgentInput::CoreSet(CoreSet { id, ..looks })).await;
+                tracing::info!(computer = %format_args!("{id:016x}"), "this agent has found its computer");
             });
         }
     }

@@ -28,6 +28,7 @@ mod regressions;
 mod relays;
 mod retreats;
 mod seeds;
+mod siblings;
 mod slow_boots;
 mod storms;
 mod upgrades;

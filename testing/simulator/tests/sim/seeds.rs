@@ -3,9 +3,9 @@
 use std::num::NonZero;
 
 use tidewarp_simulator::{
-    Campaign, Ending, FIRST_SEED_OF_CLOCKS, FIRST_SEED_OF_DRAINS, FIRST_SEED_OF_SETTINGS,
-    FIRST_SEED_OF_SMALL_RUNS, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Mark, Plan, Stop, Unscripted,
-    simulate, try_seed,
+    Campaign, Ending, FIRST_SEED_OF_CLOCKS, FIRST_SEED_OF_COMPUTERS, FIRST_SEED_OF_DRAINS,
+    FIRST_SEED_OF_SETTINGS, FIRST_SEED_OF_SMALL_RUNS, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Mark, Plan,
+    Stop, Unscripted, simulate, try_seed,
 };
 
 fn pass(seeds: impl Iterator<Item = u64> + Send) -> Campaign {
@@ -98,6 +98,16 @@ fn runs_that_enrol_few_machines_keep_the_promises() {
     let campaign = pass(FIRST_SEED_OF_SMALL_RUNS..FIRST_SEED_OF_SMALL_RUNS + 60);
     for mark in
         [Mark::FewInvited, Mark::Loading, Mark::RunsApart, Mark::RecordRestored, Mark::CoordinatorDeposed]
+    {
+        assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
+    }
+}
+
+#[test]
+fn agents_that_share_computers_keep_the_promises() {
+    let campaign = pass(FIRST_SEED_OF_COMPUTERS..FIRST_SEED_OF_COMPUTERS + 200);
+    for mark in
+        [Mark::SharedRelay, Mark::GaveWay, Mark::Loading, Mark::Evicted, Mark::Struck(Fault::PausedAgent)]
     {
         assert!(campaign.reached.contains_key(&mark), "no seed reached {mark:?}\n{campaign}");
     }

@@ -20,7 +20,7 @@ const REST_AFTER_AN_ERROR: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(super) struct Hatch {
-    name: String,
+    pub(super) name: String,
     credentials: Credentials,
 }
 
