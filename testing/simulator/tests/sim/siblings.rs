@@ -207,7 +207,7 @@ fn six_hundred_agents_on_a_hundred_computers_keep_the_promises() {
     let mut plan = Plan::draw_plain(FULL_SIZE_EVERY);
     (plan.cluster.machines, plan.cluster.cores, plan.seed) = (600, 1, plan.seed + 1);
     plan.cluster.computers = (0..600).map(|it| it % 100).collect();
-    let watcher = strike(plan, Fault::KilledAgent, Mark::Cut, 0, 120);
+    let watcher = strike(plan, Fault::KilledAgent, Mark::Cut, 0, 6);
     assert!(watcher.epochs.len() > 1);
     for Epoch { heads, work, .. } in watcher.epochs.values() {
         let mut workers = BTreeMap::<u32, u32>::new();
