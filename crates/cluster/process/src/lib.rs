@@ -88,17 +88,26 @@ pub fn reuse_large_blocks(cores: usize, budget_bytes: u64) {
 }
 
 /// Lets TCP send a lost packet again after this long, and not only after its usual 200 ms. Linux knows the option from 6.15.
-#[expect(unsafe_code, reason = "there is no safe binding, and journal/critical-path.md has the gain")]
 pub fn set_least_retransmission_time(socket: BorrowedFd, time: Duration) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
     const TCP_DELACK_MAX_US: libc::c_int = 46;
+    set_tcp_option(socket, TCP_RTO_MIN_US, time.as_micros());
     // An acknowledgement that is held back must not be taken for lost.
-    for (option, time) in [(TCP_RTO_MIN_US, time), (TCP_DELACK_MAX_US, time / 2)] {
-        let value = time.as_micros() as libc::c_int;
-        let (pointer, size) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-        // SAFETY: the descriptor is open, and the call only reads `size` bytes of `value`. A refusal changes nothing.
-        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, pointer, size) };
-    }
+    set_tcp_option(socket, TCP_DELACK_MAX_US, time.as_micros() / 2);
+}
+
+/// Has TCP try again at least this often, likewise from 6.15. It then gives up much sooner, unless the socket has a timeout of its own.
+pub fn set_longest_retransmission_time(socket: BorrowedFd, time: Duration) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    set_tcp_option(socket, TCP_RTO_MAX_MS, time.as_millis());
+}
+
+#[expect(unsafe_code, reason = "there is no safe binding, and journal/critical-path.md has the gain")]
+fn set_tcp_option(socket: BorrowedFd, option: libc::c_int, value: u128) {
+    let value = value as libc::c_int;
+    let (pointer, size) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the call only reads `size` bytes of `value`. A refusal changes nothing.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, pointer, size) };
 }
 
 /// For how long a TCP connection's peer has been silent, if it owes an answer. One that merely reads nothing owes none, since its

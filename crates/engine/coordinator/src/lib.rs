@@ -293,7 +293,7 @@ impl Coordinator {
             Message::Hail => self.send_heartbeat(from, &[], None, outbox),
             Message::Probed { probe, unreachable } => {
                 self.take_complaint(probe, &unreachable);
-                self.take_roll(from, probe, &unreachable, outbox);
+                self.take_roll(now, from, probe, &unreachable, outbox);
                 let incarnation = self.roster.heartbeat(from).map_or(0, |it| it.incarnation);
                 self.stages_mut().for_each(|stage| stage.take_probe(from, incarnation, probe, &unreachable));
             }
@@ -356,6 +356,7 @@ impl Coordinator {
         if is_review_due {
             self.review(now);
             self.call_the_roll_if_due(outbox);
+            self.appoint_deputies();
         }
         self.consider_stepping_down(recorded, has_had_turn, outbox);
         self.mend(now, is_review_due, recorded, outbox);
@@ -394,6 +395,7 @@ impl Coordinator {
             None => self.record.entry(*run).is_some_and(Entry::is_queued),
         };
         let loading = self.roster.heartbeat(to).into_iter().flat_map(|it| &it.loading);
+        let (interval, patience) = self.terms_of(to);
         let heartbeat = LeaderHeartbeat {
             moved_away: loading.copied().filter(has_moved).collect(),
             term: self.record.term,
@@ -401,8 +403,8 @@ impl Coordinator {
             latest_epoch: self.record.epoch,
             live_epochs: self.stages().filter_map(|(_, stage)| stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
-            patience: self.roster.detector.patience_with(to),
-            interval: self.roster.detector.heartbeat_interval(),
+            patience,
+            interval,
             drain,
             may_await_machines: self.may_await_machines(),
             catalog: self.news_for(to, buckets),

@@ -9,7 +9,8 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
-use tidewarp_messages::{Message, timing};
+use tidewarp_messages::Message;
+use tidewarp_messages::timing::{self, HeartbeatInterval};
 use tidewarp_model::hash::mix;
 
 use super::{Census, Coordinator, Record};
@@ -17,6 +18,8 @@ use crate::outbox::Outbox;
 
 /// The first so many other machines are asked in turn whether they have a complaint.
 const JURY: usize = 4;
+/// So many agents of a large cluster watch it closely. The rest speak to it too seldom to miss it soon.
+const DEPUTIES: usize = 3;
 const MOST_COMPLAINTS: u32 = 4;
 /// By then its runs have shunned any machine that they can do without.
 const MOST_FAILURES: u32 = 7;
@@ -36,6 +39,7 @@ pub struct Succession {
     complaints: u32,
     questions: u64,
     next_question: Duration,
+    deputies: Vec<Address>,
 }
 
 impl Succession {
@@ -59,11 +63,36 @@ impl Coordinator {
         self.succession.is_resigning |= alive.len() > 2 && 2 * sick < alive.len();
     }
 
-    /// The last of the fit hosts, which is the least likely to run etcd, or else any fit machine.
     pub(super) fn heir(&self) -> Option<&Address> {
+        self.line_of_succession().next()
+    }
+
+    /// The fit hosts from the last, which is the least likely to run etcd, and then any fit machine.
+    fn line_of_succession(&self) -> impl Iterator<Item = &Address> {
         let is_fit = |it: &&Address| self.roster.heartbeat(it).is_some_and(|it| it.is_fit());
         let all = self.roster.hosts().iter().rev().chain(self.roster.known());
-        all.filter(is_fit).find(|&it| *it != self.record.coordinator)
+        all.filter(is_fit).filter(|&it| *it != self.record.coordinator)
+    }
+
+    /// One on its own computer would be lost with it.
+    pub(super) fn appoint_deputies(&mut self) {
+        let is_large = self.roster.detector.heartbeat_interval().is_of_a_large_cluster();
+        let own = self.roster.site_of(&self.record.coordinator).chassis;
+        let apart = self.line_of_succession().filter(|it| self.roster.site_of(it).chassis != own);
+        let deputies = Vec::from_iter(apart.take(if is_large { DEPUTIES } else { 0 }).cloned());
+        self.succession.deputies = deputies;
+    }
+
+    /// How often an agent is to speak, and the patience by which it is to judge the coordinator. A deputy bears as much as a
+    /// roll call does, but only while rounds go on, since to enrol or load so many machines keeps a coordinator busy.
+    pub(super) fn terms_of(&self, agent: &Address) -> (HeartbeatInterval, Option<Duration>) {
+        let detector = &self.roster.detector;
+        let (interval, patience) = (detector.heartbeat_interval(), detector.patience_with(agent));
+        if !self.succession.deputies.contains(agent) {
+            return (interval, patience);
+        }
+        let is_polling = self.stages().all(|(_, it)| it.active().is_some_and(|it| it.machines_polled() > 0));
+        (interval.for_a_deputy(), patience.filter(|_| is_polling).map(|_| detector.patience_in_a_round()))
     }
 
     pub(super) fn consider_stepping_down(

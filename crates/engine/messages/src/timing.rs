@@ -50,6 +50,8 @@ pub const MEMBER_SILENCE: Duration = ms(400);
 pub const MACHINE_SILENCE: Duration = ms(1500);
 /// An epoch begins with a burst of messages at the coordinator, so in a large cluster a member has at least this much for each machine.
 pub const SILENCE_FOR_EACH_MACHINE: Duration = ms(4);
+/// An agent has at least this long to answer a roll call, if another on its computer has spoken since.
+pub const ANSWER_AMONG_SIBLINGS: Duration = ms(900);
 /// A slow network or a series of failures with no machine lost lengthens them, up to this.
 pub const LONGEST_MACHINE_SILENCE: Duration = ms(6000);
 /// A silence that proved harmless lengthens the timeout for between this long and twice as long.
@@ -79,6 +81,8 @@ pub const DRAIN_VERDICT: Duration = ms(5000);
 
 /// TCP would wait 200 ms. On a slower network, its own measure of the round trip prevails.
 pub const LEAST_RETRANSMISSION_TIME: Duration = ms(20);
+/// TCP would wait twice as long each time, and so leave a link still for seconds after a cut has healed. It takes no less than this.
+pub const LONGEST_RETRANSMISSION_TIME: Duration = ms(1000);
 /// TCP would wait a second to repeat a first packet. This doubles with each dial.
 pub const FIRST_DIAL_PATIENCE: Duration = ms(30);
 /// A relay that has been dialled for this long is not merely slow to answer.
@@ -190,29 +194,37 @@ pub const TIMEOUTS_FOR_LOADING: u32 = 3;
 
 /// The time from one of an agent's usual heartbeats to the next.
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct HeartbeatInterval(Duration);
+pub struct HeartbeatInterval {
+    spacing: Duration,
+    is_deputy: bool,
+}
 
 impl Default for HeartbeatInterval {
     fn default() -> Self {
-        Self(HEARTBEAT)
+        Self::among(1)
     }
 }
 
 impl HeartbeatInterval {
     pub fn among(machines: u32) -> Self {
-        Self(Duration::from_secs(1) * machines / MOST_HEARTBEATS_A_SECOND)
+        Self { spacing: Duration::from_secs(1) * machines / MOST_HEARTBEATS_A_SECOND, is_deputy: false }
+    }
+
+    /// For one of the few agents of a large cluster that watch the coordinator as closely as those of a small one do.
+    pub fn for_a_deputy(self) -> Self {
+        Self { is_deputy: true, ..self }
     }
 
     pub fn usual(self) -> Duration {
-        self.0.clamp(HEARTBEAT, SLOWEST_HEARTBEAT)
+        if self.is_deputy { HEARTBEAT } else { self.spacing.clamp(HEARTBEAT, SLOWEST_HEARTBEAT) }
     }
 
     pub fn hurried(self) -> Duration {
-        if self.is_of_a_large_cluster() { self.usual() } else { HURRIED_HEARTBEAT }
+        if self.usual() > HEARTBEAT { self.usual() } else { HURRIED_HEARTBEAT }
     }
 
     pub fn is_of_a_large_cluster(self) -> bool {
-        self.0 > HEARTBEAT
+        self.spacing > HEARTBEAT
     }
 
     /// Lengthens a timeout as much as the interval has been.

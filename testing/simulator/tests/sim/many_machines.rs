@@ -68,7 +68,7 @@ fn three_hundred_machines_survive_losses_with_few_heartbeats_and_makers() {
     assert_eq!(BTreeSet::from_iter(watcher.makers.iter().map(|rank| rank % 3)).len(), 1);
 }
 
-/// Cuts the power of a machine, and times how long the next epoch takes to begin.
+/// Strikes a machine and perhaps those after it, and times how long the next epoch takes to enrol, and to begin.
 #[derive(Default)]
 struct Stopwatch {
     /// Or else the coordinator.
@@ -76,12 +76,15 @@ struct Stopwatch {
     now: Duration,
     struck_at: Option<Duration>,
     delay: Option<Duration>,
+    delay_to_begin: Option<Duration>,
 }
 
 impl Script for Stopwatch {
     fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
         self.struck_at = Some(self.now);
-        Aim { victim: self.victim.or(coordinator), length: Duration::from_secs(10), ..drawn }
+        let victim = self.victim.or(coordinator);
+        self.victim = victim.map(|it| it + 1);
+        Aim { victim, length: Duration::from_secs(10), ..drawn }
     }
 
     fn slowness(&self, _drawn: u32) -> u32 {
@@ -93,26 +96,45 @@ impl Script for Stopwatch {
     }
 
     fn told(&mut self, message: &Message) {
-        if matches!(message, Message::Enrol { .. }) {
-            self.delay = self.delay.or(self.struck_at.map(|then| self.now - then));
-        }
+        let delay = match message {
+            Message::Enrol { .. } => &mut self.delay,
+            Message::ToAgent { body: ToAgent::Broadcast(Broadcast::Begin { .. }), .. } => {
+                &mut self.delay_to_begin
+            }
+            _ => return,
+        };
+        *delay = delay.or(self.struck_at.map(|then| self.now - then));
     }
 }
 
 fn time_to_miss(victim: Option<usize>) -> Duration {
+    strike(victim, Fault::PowerCut, 1).delay.expect("the run goes on without it")
+}
+
+/// The fault strikes a whole computer, and each has so many agents.
+fn strike(victim: Option<usize>, fault: Fault, agents: usize) -> Stopwatch {
     let subject = Subject::of::<Phold>(&format!(
         "seed = 1\noutput.tables = ['events']\nphold = {{ lps = {MACHINES}, start_events = 1, remote_ppm = 100_000, \
          reach = 2, lookahead = 1000, mean_delay = 2000, end = 30_000 }}"
     ));
-    let delay = Duration::from_millis(1000);
-    let faults = vec![PlannedFault { after: None, delay, fault: Fault::PowerCut, may_follow_finish: false }];
+    let delays = (0..agents).map(|it| Duration::from_millis(if it == 0 { 1000 } else { 0 }));
+    let faults =
+        delays.map(|delay| PlannedFault { after: None, delay, fault, may_follow_finish: false }).collect();
     let mut plan = Plan { subject, faults, ..quiet_plan(1) };
     (plan.settings.checkpoint_interval, plan.settings.step, plan.settings.workers) = (None, None, None);
     (plan.cluster.machines, plan.cluster.cores) = (MACHINES, 1);
     plan.cluster.work_time = Duration::from_millis(100);
+    plan.cluster.computers.extend((0..MACHINES).filter(|_| agents > 1).map(|it| it / agents));
     let mut stopwatch = Stopwatch { victim, ..Stopwatch::default() };
     finish(plan, &mut stopwatch);
-    stopwatch.delay.expect("the run goes on without it")
+    stopwatch
+}
+
+#[test]
+fn the_next_epoch_waits_for_no_agent_of_a_silent_computer() {
+    let Stopwatch { delay, delay_to_begin, .. } = strike(Some(MACHINES - 12), Fault::PausedMachine, 6);
+    let enrolling = delay_to_begin.unwrap() - delay.unwrap();
+    assert!(enrolling < Duration::from_millis(300), "{enrolling:?} to enrol the rest");
 }
 
 #[test]
@@ -124,10 +146,8 @@ fn a_loss_is_noticed_sooner_than_spaced_heartbeats_could_show_it() {
     }
 }
 
-/// A known issue: the wait grows with the cluster, since a coordinator that enrols so many machines is silent for a while.
 #[test]
-#[should_panic(expected = "to replace the coordinator")]
-fn a_lost_coordinator_of_three_hundred_machines_should_be_replaced_as_soon_as_any_other() {
+fn a_lost_coordinator_of_three_hundred_machines_is_replaced_as_soon_as_any_other() {
     let delay = time_to_miss(None);
     assert!(delay < Duration::from_millis(800), "{delay:?} to replace the coordinator");
 }

@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tidewarp_messages::timing::LEAST_RETRANSMISSION_TIME;
+use tidewarp_messages::timing::{LEAST_RETRANSMISSION_TIME, LONGEST_RETRANSMISSION_TIME};
 
 /// Hundreds of peers may dial at the same moment. The system lowers this to its own limit.
 const BACKLOG: i32 = 4096;
@@ -82,5 +82,35 @@ pub(crate) async fn connect(address: &str, patience: Duration) -> io::Result<tok
     };
     let socket = tokio::time::timeout(patience, dial).await??;
     tune(&socket, patience)?;
+    tidewarp_process::set_longest_retransmission_time(socket.as_fd(), LONGEST_RETRANSMISSION_TIME);
     Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::SockFilter;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// If its waits kept doubling, TCP would try after about 6 s, and not again before the connection's patience ran out.
+    #[tokio::test]
+    async fn a_cut_that_has_healed_breaks_no_connection_later() {
+        if !std::path::Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists() {
+            return eprintln!("skipped, since this Linux is older than 6.15");
+        }
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let mut sender = connect(&address, Duration::from_secs(12)).await.unwrap();
+        let (mut receiver, _) = listener.accept().await.unwrap();
+        let drop_everything = SockFilter::new(0x06, 0, 0, 0);
+        SockRef::from(&receiver).attach_filter(&[drop_everything]).unwrap();
+        sender.write_u8(1).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        SockRef::from(&receiver).detach_filter().unwrap();
+        tokio::select! {
+            byte = receiver.read_u8() => assert_eq!(byte.unwrap(), 1),
+            end = sender.read_u8() => panic!("the connection broke: {end:?}"),
+        }
+    }
 }

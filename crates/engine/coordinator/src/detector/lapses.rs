@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
-use tidewarp_messages::timing::{LONGEST_HARMLESS_LATENESS, ONE_CAUSE};
+use tidewarp_messages::timing::{LONGEST_HARMLESS_LATENESS, MEMBER_SILENCE, ONE_CAUSE, SILENCE_MEMORY};
 
 const MOST_KEPT: usize = 64;
 /// A lapse says nothing of a machine that has been up so many times as long as the one that lapsed.
@@ -71,6 +71,31 @@ impl Lapses {
     /// How many of the machines that were last heard after this time have not come back as they were.
     pub fn losses_since(&self, then: Duration) -> u32 {
         self.recent.iter().filter(|it| it.at >= then && it.length.is_none()).count() as u32
+    }
+
+    /// The longest of the recent pauses that every machine should be allowed, if to bear one takes this `timeout`.
+    ///
+    /// A pause that is borne saves a recovery, but each longer silence is then noticed later. So the recent ones of both kinds
+    /// are weighed, with half a loss for those that have yet to be seen.
+    pub fn longest_worth_bearing(&self, now: Duration, timeout: impl Fn(Duration) -> Duration) -> Duration {
+        let recent = self.recent.iter().rev().take_while(|it| now < it.at + 2 * SILENCE_MEMORY);
+        let mut causes = Vec::from_iter(recent.map(|it| (it.at, it.length.unwrap_or(Duration::MAX))));
+        causes.dedup_by(|earlier, later| {
+            let is_one = later.0 < earlier.0 + ONE_CAUSE;
+            later.1 = if is_one { later.1.max(earlier.1) } else { later.1 };
+            is_one
+        });
+        let mut lengths = Vec::from_iter(causes.into_iter().map(|(_, length)| length));
+        lengths.sort_unstable();
+        let false_alarm = MEMBER_SILENCE + LONGEST_HARMLESS_LATENESS;
+        let (mut saved, mut best) = (Duration::ZERO, (Duration::ZERO, Duration::ZERO));
+        for (&pause, borne) in lengths.iter().take_while(|&&it| it < false_alarm).zip(1..) {
+            saved += false_alarm - pause;
+            let longer = (lengths.len() - borne) as f64 + 0.5;
+            let delay = timeout(pause).saturating_sub(MEMBER_SILENCE).mul_f64(longer);
+            best = saved.checked_sub(delay).map_or(best, |gain| best.max((gain, pause)));
+        }
+        best.1
     }
 
     /// Losses in a second, over the last few, or over the longest uptime if there have been fewer.

@@ -4,6 +4,7 @@
 
 mod lapses;
 mod lateness;
+mod questions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -31,6 +32,8 @@ pub struct Detector {
     pub lapses: Lapses,
     /// Of the members that were given up, and proved only to have paused.
     false_alarms: Lateness,
+    /// As much of that as every machine is allowed.
+    borne_by_all: Duration,
     /// The machines whose workers have kept failing since the last checkpoint, though their trials pass.
     suspects: BTreeSet<Address>,
     pub machine_timeout: Duration,
@@ -40,6 +43,10 @@ pub struct Detector {
     usual_lateness: Duration,
     worst_lateness: Duration,
     machines_up: u32,
+    /// For a roll call.
+    time_to_answer: Duration,
+    /// When any agent of each last spoke to the coordinator itself.
+    computers_heard_at: BTreeMap<u128, Duration>,
 }
 
 /// What is wrong with a machine that is up. By default, nothing is.
@@ -52,6 +59,7 @@ pub struct Condition {
 
 struct Machine {
     incarnation: u64,
+    chassis: u128,
     condition: Condition,
     /// See [`AgentHeartbeat::is_hurried`].
     is_hurried: bool,
@@ -88,12 +96,15 @@ impl Detector {
             failing_since: now,
             lapses: Lapses::default(),
             false_alarms: Lateness::default(),
+            borne_by_all: Duration::ZERO,
             suspects: BTreeSet::new(),
             machine_timeout: config.machine_timeout,
             own_lateness: Lateness::default(),
             usual_lateness: Duration::ZERO,
             worst_lateness: Duration::ZERO,
             machines_up: 0,
+            time_to_answer: MACHINE_SILENCE,
+            computers_heard_at: BTreeMap::new(),
         }
     }
 
@@ -106,7 +117,8 @@ impl Detector {
     }
 
     pub fn hear(&mut self, now: Duration, from: &Address, heartbeat: &AgentHeartbeat) {
-        let &AgentHeartbeat { incarnation, mut ailment, .. } = heartbeat;
+        let &AgentHeartbeat { incarnation, chassis, mut ailment, .. } = heartbeat;
+        self.note_answer(now, from);
         if ailment == Some(Ailment::Suspect) {
             self.suspects.insert(from.clone());
         }
@@ -136,6 +148,7 @@ impl Detector {
         let (is_hurried, heard_at) = (heartbeat.is_hurried(), now);
         let machine = Machine {
             incarnation,
+            chassis,
             condition,
             is_hurried,
             interval: self.heartbeat_interval(),
@@ -197,16 +210,6 @@ impl Detector {
         }
     }
 
-    /// See [`crate::roll_call`].
-    pub fn note_question(&mut self, at: Duration, machine: &Address) {
-        let silent = self.machines.get_mut(machine).filter(|it| it.is_hurried && it.heard_at < at);
-        silent.into_iter().for_each(|it| _ = it.asked_at.get_or_insert(at));
-    }
-
-    pub fn note_answer(&mut self, machine: &Address) {
-        self.machines.get_mut(machine).into_iter().for_each(|it| it.asked_at = None);
-    }
-
     pub fn tick(&mut self, now: Duration) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         self.own_lateness.note(now, gap.saturating_sub(timing::TICK));
@@ -222,13 +225,15 @@ impl Detector {
             latenesses.get(latenesses.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         self.worst_lateness = latenesses.last().copied().unwrap_or_default();
 
-        // Among hundreds, some machine is soon as late as any has been. So the worst counts for all.
-        let pause = self.worst_lateness.max(self.own_lateness.worst()).max(self.false_alarms.worst());
-        let time_to_answer = self
-            .after_failures(self.machine_timeout.saturating_sub(timing::HURRIED_HEARTBEAT).max(3 * pause));
-        let timeouts: Vec<_> =
-            living().map(|it| self.hurried_timeout(it).unwrap_or(self.timeout())).collect();
-        for ((address, machine), timeout) in
+        self.borne_by_all =
+            self.false_alarms.worst().min(self.lapses.longest_worth_bearing(now, with_margin));
+
+        self.learn_time_to_answer(now, &latenesses);
+        let living = self.machines.values().filter(|machine| machine.is_alive);
+        let timeouts =
+            living.map(|it| (self.hurried_timeout(it).unwrap_or(self.timeout()), self.time_to_answer(it)));
+        let timeouts = Vec::from_iter(timeouts);
+        for ((address, machine), (timeout, time_to_answer)) in
             self.machines.iter_mut().filter(|(_, it)| it.is_alive).zip(timeouts)
         {
             if gap > timing::OWN_PAUSE {
@@ -273,14 +278,14 @@ impl Detector {
         self.hurried_timeout(self.machines.get(machine)?)
     }
 
-    /// A machine's pauses lengthen only its own timeout, unless one has raised a false alarm. A packet that is lost twice is three times as late as one that
+    /// A machine's pauses lengthen only its own timeout, unless they are worth bearing in all. A packet that is lost twice is three times as late as one that
     /// is lost once, so if most machines seem to lose some, four times their lateness is borne.
     fn hurried_timeout(&self, machine: &Machine) -> Option<Duration> {
         let pause = machine.lateness.worst().max(self.own_lateness.worst());
         let loss =
             if self.usual_lateness < timing::LOST_PACKET { Duration::ZERO } else { self.usual_lateness };
-        let false_alarm = self.false_alarms.worst() + self.false_alarms.worst().min(MACHINE_SILENCE / 2);
-        let learnt = machine.interval.hurried() + (2 * pause).max(4 * loss).max(false_alarm);
+        let learnt =
+            machine.interval.hurried() + (2 * pause).max(4 * loss).max(with_margin(self.borne_by_all));
         let least = self.machine_timeout.max(timing::SILENCE_FOR_EACH_MACHINE * self.machines_up);
         let timeout = self.after_failures(learnt.max(least)).min(self.timeout());
         machine.is_hurried.then_some(timeout)
@@ -304,6 +309,11 @@ impl Detector {
     pub fn lost_since(&self, then: Duration) -> usize {
         self.machines.values().filter(|machine| machine.lost_at >= Some(then)).count()
     }
+}
+
+/// The next pause may be somewhat longer.
+fn with_margin(pause: Duration) -> Duration {
+    pause + pause.min(MACHINE_SILENCE / 2)
 }
 
 #[cfg(test)]

@@ -51,6 +51,85 @@ fn a_false_alarm_lengthens_every_machines_timeout_for_a_time() {
     assert_eq!(rig.patience(), timing::MEMBER_SILENCE);
 }
 
+/// The patience with a sound machine, after others have been silent in turn for so many seconds. None means for good.
+fn patience_after(silences: &[Option<u32>]) -> Duration {
+    let (mut rig, mut up) = (Rig::new(), String::from("abcde"));
+    for (victim, silence) in "edcb".chars().zip(silences) {
+        let others = up.replace(victim, "");
+        (0..silence.unwrap_or(1)).for_each(|_| rig.hear_for_a_second(&others));
+        up = if silence.is_some() { up } else { others };
+        rig.hear_for_a_second(&up);
+    }
+    rig.patience()
+}
+
+#[test]
+fn pauses_put_off_the_notice_of_a_loss_only_while_they_are_the_dearer_risk() {
+    assert_eq!(patience_after(&[Some(2)]), timing::MEMBER_SILENCE);
+    assert_eq!(patience_after(&[None, None, Some(1)]), timing::MEMBER_SILENCE);
+    assert!(patience_after(&[Some(2), Some(2)]) > Duration::from_secs(2));
+    assert!(patience_after(&[None, Some(1), Some(1)]) > Duration::from_secs(1));
+}
+
+/// A large cluster with six agents on each computer, in which a round is held up.
+struct Roll(Detector, Duration);
+
+impl Roll {
+    fn new() -> Self {
+        let Rig(mut detector, now) = Rig::new();
+        for number in (0..600).chain(0..600) {
+            let epochs = vec![(epoch(1), None)];
+            let heartbeat = AgentHeartbeat { epochs, chassis: 1000 + number / 6, ..heartbeat() };
+            detector.hear(now, &number.to_string().into(), &heartbeat);
+            detector.tick(now);
+        }
+        Self(detector, now + timing::TICK)
+    }
+
+    /// Asks an agent, and gives the milliseconds until it answers or is given up. Those that are `prompt` answer at once.
+    fn ask(&mut self, agent: &str, answers_after: u128, prompt: &[&str]) -> u128 {
+        let (Self(detector, now), agent) = (self, Address::from(agent));
+        let began = *now;
+        detector.note_question(began, &agent);
+        while detector.assess(&agent).is_some() && (*now - began).as_millis() < answers_after {
+            detector.tick(*now);
+            for sibling in detector.siblings_to_ask(*now) {
+                detector.note_question(*now, &sibling);
+                if prompt.contains(&&*sibling) {
+                    detector.note_answer(*now, &sibling);
+                }
+            }
+            *now += timing::TICK;
+        }
+        if detector.assess(&agent).is_some() {
+            detector.note_answer(*now, &agent);
+            return answers_after;
+        }
+        (detector.last_tick - began).as_millis()
+    }
+}
+
+#[test]
+fn a_silent_computer_is_given_up_with_all_its_agents() {
+    let mut roll = Roll::new();
+    assert_eq!(roll.ask("6", u128::MAX, &[]), 300);
+    (0..2).for_each(|ticks| roll.0.tick(roll.1 + timing::TICK * ticks));
+    let lost = (0..600).filter(|it| roll.0.assess(&it.to_string().into()).is_none());
+    assert_eq!(Vec::from_iter(lost), [6, 7, 8, 9, 10, 11]);
+}
+
+#[test]
+fn an_agent_whose_sibling_answers_has_longer() {
+    assert_eq!(Roll::new().ask("6", u128::MAX, &["11"]), 900);
+}
+
+#[test]
+fn a_slow_answer_gives_every_machine_longer_before_any_is_given_up() {
+    let mut roll = Roll::new();
+    assert_eq!(roll.ask("6", 200, &[]), 200);
+    assert_eq!(roll.ask("60", u128::MAX, &[]), 600);
+}
+
 #[test]
 fn a_restart_after_a_drain_is_no_sign_of_sickness() {
     let ailment = |draining: Option<tidewarp_messages::Draining>| {

@@ -27,7 +27,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use super::Coordination;
 use super::handle::Handle;
 use crate::transport::framing::{self, LARGEST_GREETING};
-use crate::transport::unauthenticated::Admission;
+use crate::transport::unauthenticated::{Admission, TIME_TO_AUTHENTICATE};
 use crate::transport::{net, parcels};
 
 const MOST_QUEUED: usize = 16_384;
@@ -35,7 +35,6 @@ const MOST_QUEUED: usize = 16_384;
 const BATCH_BYTES: usize = 16 << 10;
 const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(160);
-const LONGEST_HANDSHAKE: Duration = Duration::from_secs(5);
 
 /// The values open a connection, and can begin neither TLS nor HTTP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -364,7 +363,8 @@ impl Outbound {
             }
             Ok((stream, greeting.incarnation))
         };
-        tokio::time::timeout(LONGEST_HANDSHAKE, handshake).await?
+        // Its machine has answered, so it is given as long as it would give a caller.
+        tokio::time::timeout(TIME_TO_AUTHENTICATE, handshake).await?
     }
 
     async fn carry(
