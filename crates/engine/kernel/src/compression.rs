@@ -1,4 +1,4 @@
-//! Makes the bytes of a tile or a batch fewer. They are mostly zeros and small numbers, so each word of four bytes keeps only the 0, 1, 2 or 4
+//! Makes the bytes of a tile fewer. They are mostly zeros and small numbers, so each word of four bytes keeps only the 0, 1, 2 or 4
 //! that it needs. That saves as much as LZ4 does, in a quarter of the time.
 //!
 //! The result is the plain length, then a tag of two bits for each word, and then the words' bytes.

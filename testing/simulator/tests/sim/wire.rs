@@ -32,8 +32,8 @@ impl Event {
         bytemuck::pod_collect_to_vec(&unpack(frame.events, size_of::<Self>()).unwrap())
     }
 
-    pub fn pack_all(mut events: Vec<Self>) -> Vec<u8> {
-        pack(bytemuck::cast_slice_mut(&mut events), size_of::<Self>(), &mut Default::default())
+    pub fn pack_all(events: Vec<Self>) -> Vec<u8> {
+        pack(bytemuck::cast_slice(&events), size_of::<Self>())
     }
 
     pub fn is_anti(&self) -> bool {

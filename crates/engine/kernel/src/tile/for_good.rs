@@ -10,7 +10,6 @@ use super::{KEPT_BYTES, Scratch, Tile};
 use crate::Clock;
 use crate::agenda::Place;
 use crate::batch::{pack, unpack};
-use crate::compression::Compressor;
 use crate::cut::Fault;
 use crate::pending::Pending;
 use crate::stint::{Stint, Stowed};
@@ -83,7 +82,6 @@ impl Turns {
 pub(super) struct Backlog {
     portions: VecDeque<Stowed>,
     room: usize,
-    compressor: Compressor,
 }
 
 impl Backlog {
@@ -91,8 +89,8 @@ impl Backlog {
         if size_of_val(&*effects.sent) < KEPT_BYTES {
             return;
         }
-        let events = bytemuck::cast_slice_mut(&mut effects.sent);
-        let packed = pack(events, size_of::<Envelope<M::Event>>(), &mut self.compressor);
+        let mut packed = pack(bytemuck::cast_slice(&effects.sent), size_of::<Envelope<M::Event>>());
+        packed.shrink_to_fit();
         self.room = self.room.saturating_sub(packed.len());
         self.portions.push_back(if self.room > 0 { Box::new(|| packed) } else { clock.stow(packed) });
         effects.sent.clear();
