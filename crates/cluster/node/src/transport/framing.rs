@@ -59,7 +59,7 @@ pub(crate) async fn encode_without_blocking(value: impl Serialize + Send + 'stat
     }
 }
 
-/// Writes a frame, and gives its length. A huge one is never in memory whole, since it may go to many at once.
+/// Writes a frame, without flushing, and gives its length. A huge one is never in memory whole, since it may go to many at once.
 pub(crate) async fn send(
     stream: &mut (impl AsyncWrite + Unpin),
     value: impl Serialize + Send + 'static,
@@ -76,7 +76,7 @@ pub(crate) async fn send(
         stream.write_all(&portion).await?;
         length += portion.len();
     }
-    stream.flush().await.map(|()| length)
+    Ok(length)
 }
 
 /// Fails only if the portions are no longer wanted.

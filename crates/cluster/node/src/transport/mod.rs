@@ -1,6 +1,7 @@
 //! Sockets and shared memory, and the frames that cross them. Nothing here knows what a frame means.
 
 mod connection;
+pub(crate) mod cork;
 pub(crate) mod descriptors;
 pub(crate) mod doors;
 pub(crate) mod framing;

@@ -26,6 +26,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::Coordination;
 use super::handle::Handle;
+use crate::transport::cork::Corkable;
 use crate::transport::framing::{self, LARGEST_GREETING};
 use crate::transport::unauthenticated::Admission;
 use crate::transport::{net, parcels};
@@ -347,11 +348,15 @@ impl Outbound {
         }
     }
 
-    async fn dial(&self) -> io::Result<(client::TlsStream<TcpStream>, u64)> {
+    async fn dial(&self) -> io::Result<(client::TlsStream<Corkable>, u64)> {
         let mut socket = net::connect(&self.peer, self.lane.patience()).await?;
         let handshake = async {
             socket.write_u8(self.lane as u8).await?;
-            let mut stream = self.links.connector.connect(tidewarp_credentials::node_name(), socket).await?;
+            let mut stream = self
+                .links
+                .connector
+                .connect(tidewarp_credentials::node_name(), Corkable::new(socket))
+                .await?;
             self.links.greeting().send(&mut stream).await?;
             let greeting = match Greeting::receive(&mut stream).await? {
                 Ok(greeting) if self.links.can_work_with(&greeting) => greeting,
@@ -362,6 +367,7 @@ impl Outbound {
                 tracing::warn!(dialled = %self.peer, answered = %greeting.address, "an agent has another name");
                 return Err(io::ErrorKind::InvalidData.into());
             }
+            stream.get_mut().0.holds_back = self.lane == Lane::Bulk;
             Ok((stream, greeting.incarnation))
         };
         tokio::time::timeout(LONGEST_HANDSHAKE, handshake).await?
@@ -369,7 +375,7 @@ impl Outbound {
 
     async fn carry(
         &mut self,
-        stream: client::TlsStream<TcpStream>,
+        stream: client::TlsStream<Corkable>,
         incarnation: u64,
         first: &mut Option<Message>,
     ) -> io::Result<std::convert::Infallible> {
