@@ -15,8 +15,8 @@ use tidewarp_traffic::SyntheticTraffic;
 const WORKERS: usize = 6;
 const TILES_IN_A_CELL: u32 = 4;
 /// As on a hundred machines: the steps by which a worker may lead, the turns by which GVT is stale, and those between cuts.
-const LEAD: Time = 3;
-const STALE_TURNS: usize = 6;
+const LEAD: Time = 5;
+const STALE_TURNS: usize = 20;
 const CUT_TURNS: u64 = 200;
 
 fn main() -> Result<(), Box<dyn Error>> {
