@@ -31,6 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let owners = Vec::from_iter((0..spec.tiles()).map(|tile| tile / TILES_IN_A_CELL % WORKERS as u32));
     let mut kernels: [_; WORKERS] =
         std::array::from_fn(|worker| simulation.clone().kernel(worker as u32, owners.clone()));
+    kernels.iter_mut().for_each(|kernel| kernel.share_core(true));
     (0..).zip(&owners).for_each(|(tile, &owner)| kernels[owner as usize].create(tile, clock));
     let (mut frontiers, mut gvts) = ([spec.start / step * step; WORKERS], VecDeque::from([0; STALE_TURNS]));
     let (mut frame_bytes, mut state_bytes, mut cuts) = (0, 0, 0);
