@@ -12,6 +12,10 @@ const EVENTS_IN_A_WINDOW: usize = 22;
 const WINDOW_ROOM: usize = 48;
 /// The LPs of more events than this would leave the cache before their turn.
 const MOST_FORESEEN: usize = 512;
+/// A crowd overfills a window, as when every LP has an event at one time, but is too small to be a flood.
+const MOST_IN_A_CROWD: usize = 256;
+/// The room that a window keeps for the next crowd.
+const KEPT_SPILL: usize = 64;
 const MOST_WINDOWS: usize = 255;
 /// A batch is broken off by a message that lands inside it, so a small visit has more windows than it needs.
 const SMALL_VISITS_WINDOWS: usize = 8;
@@ -45,6 +49,14 @@ struct Scale {
     span: Time,
     for_a_tick: u64,
     for_an_lp: u64,
+}
+
+impl Scale {
+    /// The window of an event that is so long after the earliest, and the fraction.
+    #[inline(always)]
+    fn point(&self, offset: Time, index: usize) -> u64 {
+        offset.wrapping_mul(self.for_a_tick).wrapping_add(index as u64 * self.for_an_lp)
+    }
 }
 
 pub struct Agenda {
@@ -128,7 +140,7 @@ impl Agenda {
                 continue;
             };
             let offset = event.time - scale.earliest;
-            let point = offset.wrapping_mul(scale.for_a_tick).wrapping_add(index as u64 * scale.for_an_lp);
+            let point = scale.point(offset, index);
             let is_later = usize::from(offset >= scale.span);
             later[later_count] = position as u32;
             later_count += is_later;
@@ -216,9 +228,14 @@ impl Agenda {
         match places.len() {
             WINDOW_ROOM => {
                 batch.extend(places);
-                batch.extend(std::mem::take(&mut self.spills[self.open]));
-                // Most of a flood is in order from its last visit, which only this kind of sort makes use of.
-                batch.sort_by(|one, other| event(other).cmp(event(one)));
+                batch.append(&mut self.spills[self.open]);
+                self.spills[self.open].shrink_to(KEPT_SPILL);
+                if batch.len() <= MOST_IN_A_CROWD {
+                    sort_crowd(self.scale, events, batch);
+                } else {
+                    // Most of a flood is in order from its last visit, which only this kind of sort makes use of.
+                    batch.sort_by(|one, other| event(other).cmp(event(one)));
+                }
             }
             _ if !batch.is_empty() => {
                 for place in places {
@@ -238,6 +255,24 @@ impl Agenda {
 #[inline(never)]
 fn push_apart<T: Copy>(list: &mut Vec<T>, value: &T) {
     list.push(*value);
+}
+
+/// Puts the next event last. Whole numbers are sorted with hardly a branch, so only events that tie are compared.
+fn sort_crowd<E: Pod + Ord>(scale: Scale, events: &[Envelope<E>], batch: &mut [Place]) {
+    const SLOTS: u64 = MOST_IN_A_CROWD as u64;
+    let event = |place: &Place| &events[place.position as usize];
+    let (mut keys, mut places) = ([0; MOST_IN_A_CROWD], [Place::zeroed(); MOST_IN_A_CROWD]);
+    let keys = &mut keys[..batch.len()];
+    for (slot, place) in batch.iter().enumerate() {
+        let point = scale.point(event(place).time - scale.earliest, place.index as usize);
+        (keys[slot], places[slot]) = (!point / SLOTS * SLOTS + slot as u64, *place);
+    }
+    keys.sort_unstable();
+    let unsorted = |key: &u64| &places[(key % SLOTS) as usize];
+    for ties in keys.chunk_by_mut(|one, other| one / SLOTS == other / SLOTS).filter(|ties| ties.len() > 1) {
+        ties.sort_unstable_by(|one, other| event(unsorted(other)).cmp(event(unsorted(one))));
+    }
+    batch.iter_mut().zip(&*keys).for_each(|(place, key)| *place = *unsorted(key));
 }
 
 /// An event's place is the number of greater keys. Counting them takes no branch, and the compiler does several at once.
@@ -298,7 +333,9 @@ mod tests {
     #[test]
     fn sparse_and_massed_events_come_out_in_order() {
         let (mut agenda, lps) = (Agenda::new(), LpSet::from(0..7));
-        for (count, delay) in [(10_000, 50), (50, 1 << 40), (3000, 100_000), (200, 3), (500, 1 << 27)] {
+        for (count, delay) in
+            [(10_000, 50), (50, 1 << 40), (3000, 100_000), (200, 3), (100, 1), (500, 1 << 27)]
+        {
             let after = |now: Time, draw: u64| {
                 Envelope::new(now + 1 + mix(draw) % delay, now, draw as u32 % 7, draw % 3)
             };
