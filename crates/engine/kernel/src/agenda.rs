@@ -237,16 +237,6 @@ impl Agenda {
                     batch.sort_by(|one, other| event(other).cmp(event(one)));
                 }
             }
-            _ if (1..128).contains(&batch.len()) => {
-                for place in places {
-                    let (new, mut at) = (event(place), batch.len());
-                    batch.push(*place);
-                    while at > 0 && event(&batch[at - 1]) <= new {
-                        (batch[at], at) = (batch[at - 1], at - 1);
-                    }
-                    batch[at] = *place;
-                }
-            }
             _ if !batch.is_empty() => {
                 for place in places {
                     batch.insert(batch.partition_point(|other| event(other) > event(place)), *place);

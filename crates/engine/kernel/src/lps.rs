@@ -145,7 +145,6 @@ impl<M: Model> Lps<M> {
     pub fn prefetch_tables(&self, lines: &mut Prefetcher) {
         self.ids.prefetch(lines);
         lines.add_all(&self.layout.uneven);
-        lines.add_all(&self.records);
     }
 
     /// Takes an LP back to where it was before its newest event.
