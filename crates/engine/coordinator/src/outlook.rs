@@ -103,10 +103,6 @@ impl Outlook {
             let young = Duration::from_secs_f64((4.0 * cost.as_secs_f64() * mtbf.as_secs_f64()).sqrt());
             shortest = young.clamp(shortest / 2, shortest);
             interval = interval.min(young).min(mtbf.saturating_sub(self.cost_of_change()) / 2);
-        } else if let Some(stretch) =
-            std::env::var("TIDEWARP_TRIAL_STRETCH").ok().and_then(|it| it.parse().ok())
-        {
-            interval = interval.max(interval.max(shortest).mul_f64(stretch).min(LONGEST_STRETCHED_INTERVAL));
         } else if (1..FEW_MACHINES).contains(&self.crew.len()) && interval < LONGEST_STRETCHED_INTERVAL {
             let stretch = (FEW_MACHINES as f64 / self.crew.len() as f64).sqrt();
             interval = interval.mul_f64(stretch).min(LONGEST_STRETCHED_INTERVAL);
