@@ -2,6 +2,7 @@
 //! so the cluster remembers them whichever agent coordinates. None of it can change a result.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_balance::{Host, Speed};
@@ -31,6 +32,8 @@ pub struct Ratings {
     /// Both are by rank.
     machines: Vec<Address>,
     pub hosts: Vec<Host>,
+    /// See [`Tree::heads`]. By default no machine has siblings.
+    pub heads: Arc<[u32]>,
     /// Whether a machine needs the rows of earlier runs for each tile that it is given.
     pub must_fetch_inputs: bool,
     began: Duration,
@@ -47,7 +50,7 @@ impl Ratings {
             Host { workers, cores, speed, core_set, zone: zones.range(..roster.zone_of(machine)).count() }
         };
         let hosts = machines.iter().zip(workers).map(host).collect();
-        Self { machines, hosts, must_fetch_inputs: false, began: now, told_at: now }
+        Self { machines, hosts, heads: Arc::default(), must_fetch_inputs: false, began: now, told_at: now }
     }
 
     /// Takes those of the machines that have workers. Agents that share a machine get the same.
@@ -104,7 +107,22 @@ impl Ratings {
         }
         self.told_at = context.now;
         let drags = drags(&self.machines, context.roster, |it| context.telemetry.share_of_delays(it));
-        for (machine, host) in self.machines.iter().zip(&self.hosts) {
+        let mut told = BTreeSet::new();
+        for computer in self.heads.chunk_by(PartialEq::eq).filter(|it| it.len() > 1) {
+            let (head, speed) = (computer[0] as usize, self.hosts[computer[0] as usize].speed);
+            let ranks = head..head + computer.len();
+            if speed.is_known() && !self.machines[ranks.clone()].iter().any(|it| drags.contains(&it)) {
+                context.outbox.tell(
+                    &self.machines[head],
+                    epoch,
+                    ToAgent::ComputerRated(Rating { speed, drags: false }),
+                );
+                told.extend(ranks);
+            }
+        }
+        for (_, (machine, host)) in
+            self.machines.iter().zip(&self.hosts).enumerate().filter(|(rank, _)| !told.contains(rank))
+        {
             let rating = Rating { speed: host.speed, drags: drags.contains(&machine) };
             if rating.drags || host.workers > 0 && host.speed.is_known() {
                 context.outbox.tell(machine, epoch, ToAgent::Rated(rating));

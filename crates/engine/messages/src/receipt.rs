@@ -25,7 +25,9 @@ impl TryFrom<ToCoordinator> for Receipt {
             ToCoordinator::Ready => Self::Ready,
             ToCoordinator::Cut(cut) => Self::Cut(cut),
             ToCoordinator::StateMade(piece) => Self::StateMade(piece),
-            ToCoordinator::Kept(piece) if matches!(piece.kind, PieceKind::State(_)) => Self::Kept(piece),
+            ToCoordinator::Kept(piece) if matches!(piece.kind, PieceKind::State(_) | PieceKind::Scenario) => {
+                Self::Kept(piece)
+            }
             ToCoordinator::ManifestKept(id) => Self::ManifestKept(id),
             other => return Err(other),
         })

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_balance::Metric;
 use tidewarp_checkpoint::{Address, EpochId};
 use tidewarp_messages::{Broadcast, Message, ToAgent, TroubleSource, Work};
 use tidewarp_phold::Phold;
@@ -49,6 +50,8 @@ struct Watcher {
     accused: BTreeSet<Address>,
     /// Channels close as an epoch ends, and the coordinator no longer heeds that.
     live_epoch: Option<EpochId>,
+    /// The processes that know their speed.
+    rated: BTreeSet<u64>,
     cuts: BTreeSet<u32>,
     for_coordinator: usize,
 }
@@ -87,6 +90,7 @@ impl Script for Watcher {
             }
             Message::ToCoordinator { .. } => self.for_coordinator += 1,
             Message::AgentHeartbeat(heartbeat, _) => {
+                self.rated.extend(heartbeat.fitness.speed.is_known().then_some(heartbeat.incarnation));
                 let itself = self.names.get(&heartbeat.incarnation);
                 self.accused.extend(itself.filter(|_| heartbeat.ailment.is_some()).cloned());
                 let live = heartbeat.epochs.iter().filter(|(epoch, _)| Some(*epoch) == self.live_epoch);
@@ -147,6 +151,14 @@ fn three_agents_on_each_computer_are_dealt_to_and_heard_from_as_one_is() {
     // The coordinator's own head is another agent, and so has to send what it would otherwise have kept to itself.
     let for_each_cut = |it: &Watcher| it.for_coordinator / it.cuts.len();
     assert!(for_each_cut(&three) < 2 * for_each_cut(&one), "{:?}", [&one, &three].map(for_each_cut));
+}
+
+#[test]
+fn any_sibling_may_be_the_next_head_and_so_each_learns_the_computers_speed() {
+    let mut plan = plan(1, AGENTS, true);
+    (plan.settings.balancer, plan.cluster.work_time) = (Metric::Committed, Duration::from_millis(10));
+    // The coordinator's own heartbeats are on no wire.
+    assert_eq!(watch(plan, Watcher::default()).1.rated.len(), AGENTS - 1);
 }
 
 #[test]

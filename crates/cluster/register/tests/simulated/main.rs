@@ -6,7 +6,7 @@ mod world;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use tidewarp_register::supervisor::{HostId, VoterSet};
+use tidewarp_register::supervisor::{HostId, Supervisor, TICK, VoterSet};
 use world::World;
 
 const TIME_TO_MEND: Duration = Duration::from_secs(90);
@@ -504,4 +504,15 @@ fn hosts_that_are_added_one_restart_at_a_time_get_their_votes_and_the_record_is_
         mend(&mut world, &[3, 4, 5, 6, 7]);
         assert_eq!((world.reigns.len(), voters(&world, 3).len()), (reigns, 5));
     }
+}
+
+#[test]
+fn among_hundreds_of_hosts_one_that_does_not_vote_asks_seldom() {
+    let questions = |hosts| {
+        let mut supervisor = Supervisor::new(Duration::ZERO, 50, hosts, VoterSet::first(hosts), 1);
+        while supervisor.poll_action().is_some() {}
+        (0..600).for_each(|tick| supervisor.handle_tick(TICK * tick));
+        std::iter::from_fn(|| supervisor.poll_action()).count()
+    };
+    assert_eq!([100, 300, 600].map(questions), [60, 20, 12]);
 }

@@ -47,6 +47,8 @@ const FRESH: Duration = Duration::from_millis(1500);
 const GOSSIP: Duration = Duration::from_secs(1);
 /// Each question costs the host a handshake, and a few hosts may have hundreds of guests.
 const GUEST_GOSSIP: Duration = Duration::from_secs(5);
+/// More hosts than this ask more seldom, down to a guest's pace, unless they vote or a change is under way.
+const MOST_PROMPT_HOSTS: u32 = 100;
 /// How long a voter that has just started waits to hear from every host. It may have been declared
 /// dead while it was away.
 const INTRODUCTION: Duration = Duration::from_secs(2);
@@ -131,7 +133,7 @@ pub struct Supervisor {
     losses: BTreeSet<HostId>,
     /// Members in a row that ended without ever serving.
     false_starts: u32,
-    next_gossip: Duration,
+    last_gossip: Option<Duration>,
     gossip_turn: usize,
     random: fastrand::Rng,
     actions: VecDeque<Action>,
@@ -159,7 +161,7 @@ impl Supervisor {
             refusals: BTreeMap::new(),
             losses: BTreeSet::new(),
             false_starts: 0,
-            next_gossip: now,
+            last_gossip: None,
             gossip_turn: me,
             random: fastrand::Rng::with_seed(seed),
         }
@@ -221,17 +223,28 @@ impl Supervisor {
             self.ask(self.voter_set.voters() | self.voter_set.awaited());
         }
         self.oversee_handover(now);
-        if now >= self.next_gossip {
+        if self.last_gossip.is_none_or(|then| now >= then + self.gossip_interval()) {
             if self.voter_set.voters().contains(&self.me) {
                 self.canvass();
             }
             if self.is_weighing_losses() {
                 self.ask(&self.living() - &self.losses);
             }
-            self.next_gossip = now + if self.me < self.hosts { GOSSIP } else { GUEST_GOSSIP };
+            self.last_gossip = Some(now);
             self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
             let undecided = !self.voter_set.is_settled();
             self.ask(if undecided { self.voter_set.voters().clone() } else { [self.gossip_turn].into() });
+        }
+    }
+
+    fn gossip_interval(&self) -> Duration {
+        let is_urgent = self.voter_set.voters().contains(&self.me)
+            || !self.voter_set.is_settled()
+            || self.is_weighing_losses();
+        match (self.me < self.hosts, is_urgent) {
+            (false, _) => GUEST_GOSSIP,
+            (true, true) => GOSSIP,
+            (true, false) => (GOSSIP * self.hosts as u32 / MOST_PROMPT_HOSTS).clamp(GOSSIP, GUEST_GOSSIP),
         }
     }
 
