@@ -75,10 +75,13 @@ The versions were test builds with huge pages, and ran at once on each of three 
 
 Most of those that lost are in `08514c60`. Reading cold history is 5% of a worker's time, and we had expected prefetching to halve that. It gained nothing in any of five forms, as [once before](instructions.md).
 
+With all that was kept, 120,000 intersections on six agents and 36 workers took 62.5, 54.8 and 60.5 core-seconds. The old build, at the same time on the same cores, took 65.1, 54.3 and 63.5.
+A short `phold-no-locality` on 48 workers, whose frames have about 20 events, took 2.6, 3.0 and 2.7 against 2.8, 2.6 and 2.8.
+
 The limit of 6 MiB had been chosen for a worker with a core to itself, where a shorter history is 4% quicker in the cache. The main job's workers have about 8 MB each, so they were on both sides of it, and three of them share a core.
 
 We also suspected fresh pages, since the allocator gives back all of the heap's top once it passes its limit. `top_pad` took clearing from 94 samples of 60,000 to 10 here, and a cluster's median worker grows by only 3 to 11 MB in a warm night. So that was left.
-The build's settings were not tried again: [fat LTO](instructions.md#the-build) gave 1% for four times the wait.
+The build's settings were not tried again: [fat LTO](instructions.md#the-build) gave 1% for over four times the wait.
 
 ## Checkpoints
 
