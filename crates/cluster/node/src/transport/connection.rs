@@ -45,9 +45,6 @@ impl Connection {
         token: Token,
     ) -> io::Result<Self> {
         net::tune_without_timeout(&socket)?;
-        if crate::transport::is_tried(64) {
-            socket2::SockRef::from(&socket).set_tcp_congestion(b"reno").ok();
-        }
         // TCP says that it is writable only after a write was refused, so always asking costs no wake-ups.
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         // The relay limits what waits here.
@@ -126,9 +123,6 @@ impl Connection {
         closed: bool,
         mut deliver: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<bool> {
-        if crate::transport::is_tried(16) {
-            socket2::SockRef::from(&self.socket).set_tcp_quickack(false).ok();
-        }
         // Left to itself, rustls would read the socket 4 KiB at a time.
         super::reading::read_once(&mut self.socket, buffer, closed, |mut encrypted| {
             while !encrypted.is_empty() {

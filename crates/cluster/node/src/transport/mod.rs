@@ -12,8 +12,3 @@ pub(crate) mod relay;
 pub(crate) mod shared;
 pub(crate) mod shared_files;
 pub(crate) mod unauthenticated;
-
-pub(crate) static TRIAL: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-pub(crate) fn is_tried(bit: u32) -> bool {
-    TRIAL.load(std::sync::atomic::Ordering::Relaxed) & bit != 0
-}

@@ -25,12 +25,7 @@ impl Batching<'_> {
 
     /// How long it is until the batch is overdue. One that has not begun has all its time.
     pub(super) fn time_left(self) -> Duration {
-        let age = self.age().unwrap_or_default();
-        let is_at_work = |worker| self.0.has_posted(worker).load(SeqCst) == 0 && (!self.0.bell(worker).is_idle() || self.0.gives_way(worker).load(SeqCst) != 0);
-        if crate::transport::is_tried(32) && age >= OVERDUE_BATCH && age < 3 * OVERDUE_BATCH && (0..self.0.layout.workers).any(is_at_work) {
-            return OVERDUE_BATCH / 2;
-        }
-        OVERDUE_BATCH.saturating_sub(age)
+        OVERDUE_BATCH.saturating_sub(self.age().unwrap_or_default())
     }
 
     /// The relay calls this before it empties its inbox, so that a frame which comes too late starts another batch.

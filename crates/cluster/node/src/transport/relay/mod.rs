@@ -50,7 +50,6 @@ impl RelayThread {
         credentials: &Credentials,
         budget_bytes: u64,
     ) -> io::Result<Self> {
-        super::TRIAL.store(assignment.settings.churn_interval.subsec_millis(), std::sync::atomic::Ordering::Relaxed);
         let most_bytes = (budget_bytes / BUFFERS_IN_THE_BUDGET).clamp(BUFFERED_BYTES[0], BUFFERED_BYTES[1]);
         let (relay, poll) = (Relay::new(assignment, most_bytes as usize), Poll::new()?);
         let [_, waker] = segment.descriptors();
