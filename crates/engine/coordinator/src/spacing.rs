@@ -60,11 +60,11 @@ impl Spacing {
             let rest = &choices[choices.partition_point(|&it| it < from)..];
             rest.iter().copied().find(|&it| is_clear(it, chosen))
         };
-        let more = std::iter::successors(next_from(0), |last| next_from(last + gap));
+        let more = || std::iter::successors(next_from(0), |last| next_from(last + gap));
         let lacking = self.copies.saturating_sub(chosen.len());
         gap <= 1
             || (0..chosen.len()).all(|at| is_clear(chosen[at], &chosen[..at]))
-                && (lacking == 0 || more.take(lacking).count() == lacking)
+                && (lacking == 0 || more().take(lacking).count() == lacking)
     }
 
     /// How many of these places, which are in order, can keep this gap.

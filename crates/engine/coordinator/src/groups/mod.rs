@@ -3,12 +3,13 @@
 //! They are not saved anywhere, but read off what the disks hold, so no coming or going of a machine reshuffles the others.
 //! Each machine's heaviest few are *established*. New pieces go to those where they can, and repairs empty the rest, which are *strays*.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{Address, Group};
-use tidewarp_messages::copysets::{self, Spread};
+use tidewarp_messages::copysets::{self, Site, Spread};
 
 use crate::roster::Roster;
 use crate::spacing::Spacing;
@@ -34,6 +35,16 @@ pub struct Keepers<'a> {
     /// Those that are given pieces only if no other will do, since the repair would go at their pace.
     pub slow: BTreeSet<&'a Address>,
     roster: &'a Roster,
+    candidates: OnceCell<Vec<Candidate<'a>>>,
+}
+
+/// What is known of an able machine. Each new group weighs them all, and an epoch may need hundreds of new groups.
+struct Candidate<'a> {
+    machine: &'a Address,
+    place: usize,
+    site: Site<'a>,
+    is_unfit: bool,
+    fullness: u64,
 }
 
 impl FromIterator<Group> for Groups {
@@ -128,7 +139,16 @@ impl<'a> Keepers<'a> {
         let wanted = Spread::of(copies, able.iter().map(|it| roster.site_of(it)));
         let spacing = Spacing::of(roster, copies);
         let places = spacing.places_of(able.iter().copied());
-        Self { able, copies, wanted, spacing, places, slow: roster.slow_disks(), roster }
+        Self {
+            able,
+            copies,
+            wanted,
+            spacing,
+            places,
+            slow: roster.slow_disks(),
+            roster,
+            candidates: OnceCell::new(),
+        }
     }
 
     /// As far as their number, their zones and their computers go.
@@ -238,32 +258,57 @@ impl<'a> Keepers<'a> {
         let (spacing, mut chosen) = (&self.spacing, BTreeSet::from([first]));
         while !self.are_enough(chosen.iter().copied()) {
             let taken = spacing.places_of(chosen.iter().copied());
-            let rest = self.able.iter().copied().filter(|it| !chosen.contains(it));
-            let best = rest.max_by_key(|&it| {
-                let (place, (is_unfit, is_slow, in_groups, fullness)) =
-                    (spacing.place(it), self.load(it, groups));
-                let with_it = [&taken[..], &[place]].concat();
-                let leaves_room = |gap| spacing.can_complete(&with_it, &self.places, gap);
-                let nearest = taken.iter().map(|other| other.abs_diff(place)).fold(spacing.least, usize::min);
+            let mut rest = Vec::from_iter(self.candidates().iter().filter(|it| !chosen.contains(it.machine)));
+            let leaves_room = |it: &Candidate, gap| {
+                spacing.can_complete(&[&taken[..], &[it.place]].concat(), &self.places, gap)
+            };
+            let mut spreads = BTreeMap::new();
+            keep_the_best(&mut rest, |it| {
+                *spreads
+                    .entry(it.site)
+                    .or_insert_with(|| self.spread(chosen.iter().copied().chain([it.machine])))
+            });
+            keep_the_best(&mut rest, |it| {
+                let nearest =
+                    taken.iter().map(|other| other.abs_diff(it.place)).fold(spacing.least, usize::min);
+                (leaves_room(it, spacing.least), nearest, staying.contains(&it.machine))
+            });
+            keep_the_best(&mut rest, |it| {
+                let (is_slow, in_groups) =
+                    (self.slow.contains(it.machine), groups.of(it.machine, self.copies).count());
                 (
-                    self.spread(chosen.iter().copied().chain([it])),
-                    (leaves_room(spacing.least), nearest),
-                    staying.contains(&it),
-                    Reverse((is_unfit, is_slow, in_groups >= MOST_ON_A_MACHINE)),
-                    leaves_room(spacing.lasting),
-                    Reverse((in_groups, fullness)),
-                    taken.iter().map(|&other| spacing.distance_round(other, place)).min(),
+                    Reverse((it.is_unfit, is_slow, in_groups >= MOST_ON_A_MACHINE)),
+                    leaves_room(it, spacing.lasting),
+                    Reverse((in_groups, it.fullness)),
+                    taken.iter().map(|&other| spacing.distance_round(other, it.place)).min(),
                 )
             });
-            chosen.insert(best.expect("all together are enough"));
+            chosen.insert(rest.last().expect("all together are enough").machine);
         }
         chosen.into_iter().cloned().collect()
+    }
+
+    fn candidates(&self) -> &[Candidate<'a>] {
+        let candidate = |&machine: &&'a Address| Candidate {
+            machine,
+            place: self.spacing.place(machine),
+            site: self.roster.site_of(machine),
+            is_unfit: !self.is_fit(machine),
+            fullness: self.roster.fullness(machine),
+        };
+        self.candidates.get_or_init(|| self.able.iter().map(candidate).collect())
     }
 
     fn load(&self, machine: &Address, groups: &Groups) -> (bool, bool, usize, u64) {
         let in_groups = groups.of(machine, self.copies).count();
         (!self.is_fit(machine), self.slow.contains(machine), in_groups, self.roster.fullness(machine))
     }
+}
+
+fn keep_the_best<T, Merit: Ord>(all: &mut Vec<&T>, mut merit: impl FnMut(&T) -> Merit) {
+    let merits = Vec::from_iter(all.iter().map(|it| merit(it)));
+    let (best, mut merits) = (merits.iter().max(), merits.iter());
+    all.retain(|_| merits.next() == best);
 }
 
 #[cfg(test)]
