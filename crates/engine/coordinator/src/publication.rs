@@ -40,6 +40,11 @@ impl Copies {
             |holders: &Vec<Address>| holders.iter().filter(|it| tree.rank(it).is_some()).cloned().collect();
         let owned = |Site { zone, chassis }| (zone.map(Into::into), chassis);
         let mut spacing = Spacing::of(roster, tree.copies());
+        let whole = spacing.once_all_are_back();
+        // No host's return will restart such an epoch, so its pieces must lie as they will then have to.
+        if (0..tree.members.len()).all(|rank| whole.are_apart(tree.copyset(rank))) {
+            spacing = whole;
+        }
         (0..tree.members.len()).for_each(|rank| spacing.least = spacing.gap(tree.copyset(rank)));
         Self {
             spacing,

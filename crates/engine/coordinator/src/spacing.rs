@@ -34,6 +34,10 @@ impl Spacing {
         Self { places: roster.places.clone(), copies, least, lasting }
     }
 
+    pub fn once_all_are_back(&self) -> Self {
+        Self { least: self.lasting, ..self.clone() }
+    }
+
     /// Whether as many of them as there are copies lie far enough from each other.
     pub fn are_apart<'a>(&self, machines: impl IntoIterator<Item = &'a Address>) -> bool {
         self.least <= 1 || Self::most_apart(&self.places_of(machines), self.least) >= self.copies

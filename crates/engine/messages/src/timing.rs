@@ -71,6 +71,8 @@ pub const TAKEOVER_GRACE: Duration = ms(200);
 pub const BRIEF_GRACE: Duration = ms(1000);
 /// The same, if they may have something to add to a new record or to a new run.
 pub const LONG_GRACE: Duration = ms(6000);
+/// It must dial them all, so each of those waits is at least this for every machine, up to a thousand.
+pub const GRACE_FOR_EACH_MACHINE: Duration = ms(1);
 /// Each machine that comes begins those waits again, but for no longer than this in all.
 pub const LONGEST_GRACE: Duration = ms(15_000);
 

@@ -44,11 +44,11 @@ impl Detector {
     /// Takes how late each machine that is up has lately been, in order. Among hundreds, some machine is soon as late as any
     /// has been, so the worst that is worth bearing counts for all.
     pub(super) fn learn_time_to_answer(&mut self, now: Duration, latenesses: &[Duration]) {
-        let longest = self.lapses.longest_worth_bearing(now, |pause| 3 * pause).max(timing::LEAST_LAPSE);
+        let longest = self.lapses.longest_worth_bearing(now, allowance).max(timing::LEAST_LAPSE);
         let worst = latenesses.iter().copied().rfind(|&it| it <= longest).unwrap_or_default();
         let pause = worst.max(self.usual_lateness).max(self.own_lateness.worst()).max(self.borne_by_all);
         let least = self.machine_timeout.saturating_sub(timing::HURRIED_HEARTBEAT);
-        self.time_to_answer = self.after_failures(least.max(3 * pause));
+        self.time_to_answer = self.after_failures(least.max(allowance(pause)));
     }
 
     pub(super) fn time_to_answer(&self, machine: &Machine) -> Duration {
@@ -65,4 +65,9 @@ impl Detector {
     fn has_sibling_spoken(&self, machine: &Machine) -> bool {
         machine.asked_at.is_some_and(|at| self.computers_heard_at.get(&machine.chassis) > Some(&at))
     }
+}
+
+/// A short delay foretells longer ones. A long one is mostly the coordinator's own, as it plans an epoch.
+fn allowance(pause: Duration) -> Duration {
+    pause + (2 * pause).min(timing::MACHINE_SILENCE / 3)
 }

@@ -15,6 +15,8 @@ use crate::spacing::Spacing;
 
 /// Of each size. With one, the partner of a lost machine could be given no other until a whole group had been moved.
 const MOST_ON_A_MACHINE: usize = 3;
+/// At most one member in this many keeps a copy more than the rule asks for at present.
+const MEMBERS_FOR_AN_EXTRA_COPY: usize = 24;
 
 #[derive(Clone, Default)]
 pub struct Groups {
@@ -104,6 +106,10 @@ impl Groups {
                 group.iter().map(|it| ranks[it]).collect()
             });
         }
+        // If only a few lack the distance of the whole list, they are given it now, so that no host's return need restart the run.
+        let whole = spacing.once_all_are_back();
+        let lacking = chosen.values().filter(|it| !whole.are_apart(named(it))).count();
+        let spacing = if MEMBERS_FOR_AN_EXTRA_COPY * lacking <= members.len() { &whole } else { spacing };
         // A member whose far partners are all sick keeps a copy beside those of some group that is far enough.
         let far = Vec::from_iter(chosen.values().filter(|it| spacing.are_apart(named(it))).cloned());
         let near = chosen.iter_mut().filter(|(_, it)| !spacing.are_apart(named(it)));

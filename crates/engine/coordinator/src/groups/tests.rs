@@ -173,3 +173,25 @@ fn a_zone_counts_only_while_its_machine_can_keep_copies() {
     });
     assert_eq!(gaps, [1, 3]);
 }
+
+/// The hosts are listed port by port, so those that lie half the list apart share a computer.
+#[test]
+fn an_epoch_that_lacks_one_computer_has_no_copies_to_part_when_it_returns() {
+    for (computers, agents) in [(50, 1), (100, 6)] {
+        for lost in [0, 7, computers / 2 - 1, computers / 2, computers - 1] {
+            let (machines, mut roster) = listed(computers * agents);
+            for (place, machine) in machines.iter().enumerate() {
+                let draining = (place % computers == lost).then(Draining::default);
+                let heartbeat =
+                    AgentHeartbeat { chassis: (place % computers) as u128, draining, ..heartbeat() };
+                roster.hear(Duration::ZERO, machine, heartbeat, None);
+            }
+            let members = Vec::from_iter(machines.into_iter().filter(|it| !roster.is_draining(it)));
+            let whole = Spacing::of(&roster, 2).once_all_are_back();
+            for copyset in roster.groups.among(&members, 2, &roster).iter() {
+                let holders = Vec::from_iter(copyset.iter().map(|&rank| &members[rank as usize]));
+                assert!(whole.are_apart(holders.iter().copied()), "{holders:?} without computer {lost}");
+            }
+        }
+    }
+}

@@ -165,7 +165,7 @@ impl Roster {
     /// the last coordinator, which has most likely failed.
     pub fn is_complete(&self, now: Duration, grace: Duration) -> bool {
         let excused = self.predecessor.as_ref().filter(|_| grace <= timing::BRIEF_GRACE);
-        self.has_waited(now, grace)
+        self.has_waited(now, grace.max(timing::GRACE_FOR_EACH_MACHINE * self.places.len().min(1000) as u32))
             || self.known().all(|machine| self.machines.contains_key(machine) || Some(machine) == excused)
     }
 
