@@ -72,9 +72,21 @@ Instead three agents on other computers keep a small cluster's pace. They bear w
 Another calm night of 600 agents ended an epoch on a broken link, 5.4 s after all had begun to send their rows. A dial gave its handshake 5 s, and now gives it the 10 s that the listener allows.
 That this was the cause is a guess from the times. [Siblings](siblings.md) now make far fewer such dials.
 
+## Six hundred real agents
+
+With the changes above, four calm nights of 600 agents on 100 machines had no recovery, and the slowest answer to a roll call that we saw took 0.37 s. But a night with a fault every ten seconds took **58.8 s**, where the calm ones took 13 to 20.
+
+| what it showed | what changed |
+|---|---|
+| **Each return of a computer restarted the run,** four times in all, at about 3 s each. Copies had to lie 300 places apart again, and a few lay 297 | Those few now get a third copy beside a pair that is far enough, from the epoch's start (`groups/mod.rs`). To waive the distance would have broken a promise. Up to one member in 24 may do so, since more would crowd the far pairs' disks |
+| A roll call allowed 1.9 and 2.3 s, most likely three times a pause of the coordinator's own | A delay is now allowed half a second more at most |
+| A new coordinator enrolled when only some of the agents had greeted it, found pieces missing, and lost 1.8 s | It waits a millisecond for each machine after the last arrival, where it waited 0.2 s |
+| A pause during an enrolment was waited for, for 3.4 s | Nothing. There is no roll call then |
+| The first three seconds after a loss went at a quarter of the pace or less. The critical path lay on the lost computer's neighbour in the list | Nothing. That machine takes the new copies of the kept runs, but we did not show that this is the cause |
+
 ## What is left
 
 - **A partial cut costs 5 s:** 3 s until a link breaks, and 1.5 s for the next enrolment's probes to find the same. Probes after a shorter stall would cost 20,000 packets at each slow cut.
 - **An idle machine among hundreds is missed only after 3 s,** and one that is loading after 2.4 s. A shorter wait would fall on the busiest seconds of an epoch.
-- With 600 agents, the return of four once cost a second restart, since their copies could then lie 300 places apart and not 298. That distance is promised, so it stays.
+- **A machine that finds itself starved ends its epoch as a failure,** which two of four calm runs of the tenfold city met. A planned restart would save the work since the last cut, but would wait for that machine to make one. It was not built.
 - A pause of 0.4 s is still taken for a loss on up to 200 machines. The system's acknowledgements could tell a paused process from a lost machine, but to wait for it would make each long pause dearer.
