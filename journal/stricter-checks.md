@@ -74,10 +74,30 @@ So that test does not need this step, and it is not known whether any other does
 
 ## Tests that the fixes made wrong
 
-No second reader has checked these.
-
 - `nothing_that_either_side_saved_is_lost_when_they_meet_again` froze three hosts and declared them dead, which is now refused. It first fills their ports' queues, so that they are as silent as behind a cut. Its demands are the same.
 - Two tests in `whole_answers.rs` demanded that `resume` of a study refuses another study's `final/run.json`. That cannot be told from a damaged one, which is now mended. They demand that the other's files are set aside,
   that the scenario and the digest are the study's own, and that it verifies. The other commands must still refuse.
 - `a_used_id_takes_no_other_scenario_before_or_after_the_register_is_lost` cuts the power after 200 ms, since its first refusal now waits for a write. It also tries the old moment, and demands one refusal there.
 - `test_a_change_of_hosts_keeps_every_kind_of_run` removes a host in the very upgrade from `9ef12375`, which is now awaited as `first-hosts:ID`. It demands that the list is incomplete, and retires that name. To declare the host itself dead should be enough, and is not.
+
+A second reader, who wrote none of these, judged them so.
+
+| change | judgement |
+|---|---|
+| The split | **As strict.** Only the way to the split has changed, and `test_hosts_that_are_only_paused_cannot_be_retired` demands the refusal that made it necessary |
+| Another study's request | **As strict.** What mattered was that no other's scenario is taken, and they now also demand the study's own, and that nothing is destroyed |
+| The used id | **Right, but looser at the old moment.** That counts a refusal of either submission, so it does not prove that the second was the one |
+| `first-hosts:ID` | **It was too loose:** any failure of `runs` passed. It must now exit with 1 and name the placeholder. The extra step is a cost to users, and no easing |
+| The repair that turns from a slow disk, which is an expected failure if half the parts stay | **Eased, for an open bug.** It still fails if the repair never turns, but one that left all the parts but one would pass as expected. It failed in none of three runs on crowded cores |
+| Resumed skims, compared without Parquet's footer | **Eased, and it hid a flaw,** which [is mended](bugs/study-never-finishes-if-its-skims-outlast-the-deadline.md). Whole files are compared again |
+
+## Tests that rested on the machine's speed
+
+No second reader has checked these.
+
+- `a_comparison_and_a_ranking_give_their_figures_so_far_and_no_verdict` gave each command 12 s, and demanded some figures and then newer ones. Its failure was [a bug](bugs/slow-disk-costs-a-stop-its-figures.md), but a slow machine could have failed it too.
+  It now reads from the command's own lines how far each search came, and demands the figures of that very step. The deadline starts at 4 s, and is doubled only while those lines show no new step. It has two seeds in place of five.
+- `a_study_winds_up_in_time_for_its_outputs_and_can_go_on` left the study about 3 s for its outputs, which a burst of other work could take. Holds now make its first iteration and its last loading take 7 s each, and it has over 20 s to spare.
+  It no longer shows that the allowance is enough at the town's own pace.
+- `a_speed_outlasts_its_agent_changes_no_result_and_is_corrected_by_runs` demanded that an agent's file still had the speed that it was given. An agent rightly lowers that to 35% while other programs fill its cores, so the test takes exactly that too.
+  Its run must still end within 90 s, and did not in five of seven tries with three copies and a compiler on two cores. It has eight cores to itself in `scripts/test.sh`, and takes 29 s there.

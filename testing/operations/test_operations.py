@@ -100,8 +100,9 @@ def test_a_change_of_hosts_keeps_every_kind_of_run(site, before, etcd, hosts):
         assert cluster.order(f"/runs/{runs['finished']}/resume", "POST", {"dead": gone}) == 204
         if before != PROGRAM:
             # Its disks do not name their hosts, so they cannot show that no other has been left out.
-            assert cluster.run("runs", code=None).returncode != 0
-            cluster.run("retire", f"first-hosts:{cluster.options[-1]}")
+            placeholder, listing = f"first-hosts:{cluster.options[-1]}", cluster.run("runs", code=1)
+            assert placeholder in listing.stderr
+            cluster.run("retire", placeholder)
     check_every_kind_of_run(cluster, runs)
 
 

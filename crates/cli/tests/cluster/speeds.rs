@@ -22,7 +22,10 @@ fn a_speed_outlasts_its_agent_changes_no_result_and_is_corrected_by_runs() {
     cluster = cluster.booted();
     let timed = eventually("a new machine to time itself", || remembered(&cluster, 2));
     assert!(timed["seconds"].as_f64() > Some(0.0));
-    assert_eq!(remembered(&cluster, 0).as_ref(), Some(&wrong[0]));
+    // If other programs fill its cores, it takes a share of what it remembers.
+    let crowded = json!({"of_a_core": 0.35e9, "seconds": 4.0});
+    let kept = eventually("the file to be whole", || remembered(&cluster, 0));
+    assert!(kept == wrong[0] || kept == crowded, "{kept}");
 
     let speed = |machine| remembered(&cluster, machine)?["of_a_core"].as_f64();
     eventually("the speeds to come together", || {
