@@ -26,8 +26,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::Coordination;
 use super::handle::Handle;
+use crate::transport::cork::Corkable;
 use crate::transport::framing::{self, LARGEST_GREETING};
-use crate::transport::unauthenticated::Admission;
+use crate::transport::unauthenticated::{Admission, TIME_TO_AUTHENTICATE};
 use crate::transport::{net, parcels};
 
 const MOST_QUEUED: usize = 16_384;
@@ -35,7 +36,6 @@ const MOST_QUEUED: usize = 16_384;
 const BATCH_BYTES: usize = 16 << 10;
 const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(160);
-const LONGEST_HANDSHAKE: Duration = Duration::from_secs(5);
 
 /// The values open a connection, and can begin neither TLS nor HTTP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -347,11 +347,15 @@ impl Outbound {
         }
     }
 
-    async fn dial(&self) -> io::Result<(client::TlsStream<TcpStream>, u64)> {
+    async fn dial(&self) -> io::Result<(client::TlsStream<Corkable>, u64)> {
         let mut socket = net::connect(&self.peer, self.lane.patience()).await?;
         let handshake = async {
             socket.write_u8(self.lane as u8).await?;
-            let mut stream = self.links.connector.connect(tidewarp_credentials::node_name(), socket).await?;
+            let mut stream = self
+                .links
+                .connector
+                .connect(tidewarp_credentials::node_name(), Corkable::new(socket))
+                .await?;
             self.links.greeting().send(&mut stream).await?;
             let greeting = match Greeting::receive(&mut stream).await? {
                 Ok(greeting) if self.links.can_work_with(&greeting) => greeting,
@@ -362,14 +366,16 @@ impl Outbound {
                 tracing::warn!(dialled = %self.peer, answered = %greeting.address, "an agent has another name");
                 return Err(io::ErrorKind::InvalidData.into());
             }
+            stream.get_mut().0.holds_back = self.lane == Lane::Bulk;
             Ok((stream, greeting.incarnation))
         };
-        tokio::time::timeout(LONGEST_HANDSHAKE, handshake).await?
+        // Its machine has answered, so it is given as long as it would give a caller.
+        tokio::time::timeout(TIME_TO_AUTHENTICATE, handshake).await?
     }
 
     async fn carry(
         &mut self,
-        stream: client::TlsStream<TcpStream>,
+        stream: client::TlsStream<Corkable>,
         incarnation: u64,
         first: &mut Option<Message>,
     ) -> io::Result<std::convert::Infallible> {
