@@ -74,7 +74,8 @@ That this was the cause is a guess from the times. [Siblings](siblings.md) now m
 
 ## Six hundred real agents
 
-With the changes above, four calm nights of 600 agents on 100 machines had no recovery, and the slowest answer to a roll call that we saw took 0.37 s. But a night with a fault every ten seconds took **58.8 s**, where the calm ones took 13 to 20.
+With the changes above, four calm nights of 600 agents on 100 machines had no recovery, and the slowest answer to a roll call that we saw took 0.37 s.
+That proves less than it seems, since the allowance was then mostly 2 to 4 s. And a night with a fault every ten seconds took **58.8 s**, where the calm ones took 13 to 20.
 
 | what it showed | what changed |
 |---|---|

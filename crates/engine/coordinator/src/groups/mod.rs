@@ -13,10 +13,10 @@ use tidewarp_messages::copysets::{self, Spread};
 use crate::roster::Roster;
 use crate::spacing::Spacing;
 
-/// Of each size. With one, the partner of a lost machine could be given no other until a whole group had been moved.
-const MOST_ON_A_MACHINE: usize = 3;
 /// At most one member in this many keeps a copy more than the rule asks for at present.
 const MEMBERS_FOR_AN_EXTRA_COPY: usize = 24;
+/// Of each size. With one, the partner of a lost machine could be given no other until a whole group had been moved.
+const MOST_ON_A_MACHINE: usize = 3;
 
 #[derive(Clone, Default)]
 pub struct Groups {
