@@ -224,6 +224,7 @@ impl World<'_> {
             let spoke_before = machine.spoke_at >= born.max(machine.disk_changed_at) + SETTLING;
             let has_spoken = is_known
                 || spoke_before
+                || record.guests.contains(&machine.address)
                 || machine.unled_until.is_none_or(|then| self.now >= then + SETTLING);
             (is_known && machine.disk_changed_at <= born)
                 || (self.is_sound(machine) && can_know && has_spoken)

@@ -2,7 +2,7 @@
 //!
 //! 1. An acknowledged cancel holds, unless a resumption's client may have seen it.
 //! 2. An acknowledged resumption is undone by no cancel that came before it.
-//! 3. An acknowledged setting holds, unless a command with a later ticket has named it.
+//! 3. An acknowledged setting holds, unless a command with a later ticket has named it, and is in force.
 //! 4. A command is called overtaken only if another has had the chance.
 //! 5. A deletion undoes no acknowledged command whose ticket is later than its own.
 //!
@@ -49,6 +49,8 @@ struct Given {
     /// When its last try had a final answer. `None` while one may yet take effect.
     at_rest: Option<Moment>,
     acknowledged: Option<(Moment, Lineage)>,
+    /// The tries that have arrived, less those that were refused as overtaken.
+    unrefused: usize,
     /// How many disks had been harmed when the ticket was read.
     harms: Vec<u64>,
 }
@@ -176,6 +178,7 @@ impl World<'_> {
             first_arrival: None,
             at_rest: None,
             acknowledged: None,
+            unrefused: 0,
             harms: self.machines.iter().map(|it| it.disk.harms()).collect(),
         };
         *after = Ticket::new(heads, given.read as u32).under(given.lineage);
@@ -194,6 +197,7 @@ impl World<'_> {
         let (now, given) = (commands.tick(), commands.given.get_mut(&ticket).expect("it was read"));
         given.first_arrival.get_or_insert(now);
         given.at_rest = None;
+        given.unrefused += 1;
         given.met_doubt |=
             self.register.has_forgotten && record.is_none_or(|it| it.census != Census::Complete);
         self.checker.may_be_resumed.extend((given.wish != Wish::Cancel).then_some(given.run));
@@ -203,6 +207,9 @@ impl World<'_> {
     pub(super) fn note_answer(&mut self, request: u64, result: &Result<(), Refusal>) {
         let commands = &mut self.checker.commands;
         let Some(ticket) = commands.arrived.remove(&request) else { return };
+        if matches!(result, Err(Refusal::Overtaken(_))) {
+            commands.given.entry(ticket).and_modify(|it| it.unrefused -= 1);
+        }
         let is_final = !matches!(result, Err(Refusal::NotCoordinator | Refusal::NotYet(_)));
         if is_final && !commands.arrived.values().any(|it| *it == ticket) {
             let now = commands.tick();
@@ -304,7 +311,7 @@ impl World<'_> {
             }
 
             let patches_since = |moment| {
-                let arrived = commands.of(run).filter(|it| it.first_arrival.is_some() && it.read > moment);
+                let arrived = commands.of(run).filter(|it| it.unrefused > 0 && it.read > moment);
                 Vec::from_iter(arrived.filter_map(Given::patch))
             };
             self.check_only_named_settings_change(entry, &patches_since(0));
@@ -314,15 +321,18 @@ impl World<'_> {
                 // One that asked for what the run had already may be answered after a later one was read.
                 let later = patches_since(given.read);
                 assert!(
-                    Some(entry.demand.copies) >= patch.copies || later.iter().any(|it| it.copies.is_some()),
+                    Some(entry.demand.copies) >= patch.copies
+                        || later.iter().any(|it| it.copies.is_some_and(|it| entry.demand.copies >= it)),
                     "a run has lost the copies that it was given"
                 );
                 assert!(
-                    entry.is_held() || patch.held != Some(true) || later.iter().any(|it| it.held.is_some()),
+                    entry.is_held()
+                        || patch.held != Some(true)
+                        || later.iter().any(|it| it.held == Some(false)),
                     "a run has lost its hold"
                 );
                 assert!(
-                    !is_ordered(given) || self.shows(entry, patch, &later),
+                    !is_ordered(given) || self.is_in_force(entry, patch, &later),
                     "earlier settings have come back"
                 );
             }

@@ -26,8 +26,20 @@ impl World<'_> {
         assert!(self.shows(entry, &submitted, given), "a setting has changed that no command named");
     }
 
+    /// Whether the run has the patch's values, but for the keys of those later patches which are themselves in force.
+    pub(super) fn is_in_force(&self, entry: &Entry, patch: &SettingsPatch, later: &[&SettingsPatch]) -> bool {
+        // A resumption that fails still spares the run that it would have held.
+        let hold = SettingsPatch { held: Some(true), ..SettingsPatch::default() };
+        let holds = later.iter().any(|it| it.held == hold.held).then_some(&hold);
+        let (mut rest, mut in_force) = (Vec::from_iter(later.iter().copied().chain(holds)), Vec::new());
+        while let Some(at) = rest.iter().position(|it| self.shows(entry, it, &in_force)) {
+            in_force.push(rest.swap_remove(at));
+        }
+        self.shows(entry, patch, &in_force)
+    }
+
     /// Whether the run has the patch's values, but for the keys that the others name.
-    pub(super) fn shows(&self, entry: &Entry, patch: &SettingsPatch, others: &[&SettingsPatch]) -> bool {
+    fn shows(&self, entry: &Entry, patch: &SettingsPatch, others: &[&SettingsPatch]) -> bool {
         // A finished run takes only the copies and the hold.
         let has_finished = self.checker.manifests_of(entry.run()).any(|it| it.is_final());
         let tuning = entry.settings().filter(|_| !has_finished);

@@ -90,8 +90,7 @@ impl World<'_> {
             return false;
         };
         if !self.plan.settings.priority.is_normal() {
-            let is_outranked = |it: &Entry| self.priority_of(it.run()) > self.plan.settings.priority;
-            return record.runs.unfinished().any(is_outranked);
+            return self.is_kept_off_by_higher_runs(record, own);
         }
         // The limits are those that were asked for, so that a wrong one in the record cannot excuse itself.
         let limit_of = |entry: &Entry| settings_of(&self.plan, entry.run()).most_runs_at_once();
@@ -100,14 +99,47 @@ impl World<'_> {
         own.is_queued() && (is_at_a_limit || limit_of(own).is_none() && !self.has_a_free_allotment(record))
     }
 
+    /// Whether they have machines that it needs. One that has yet to be placed may take any.
+    fn is_kept_off_by_higher_runs(&self, record: &Record, own: &Entry) -> bool {
+        let mut held = BTreeSet::new();
+        for entry in started(record).filter(|it| self.priority_of(it.run()) > self.priority_of(RUN)) {
+            let Some(machines) = self.machines_of(entry.run()) else { return true };
+            held.extend(machines);
+        }
+        if !own.is_queued() {
+            return self.machines_of(RUN).is_some_and(|it| !it.is_disjoint(&held));
+        }
+        let (settings, sound) = (&self.plan.settings, self.sound_machines().count());
+        let usual = settings.most_runs_at_once().map_or(self.least_allotment(), |_| sound);
+        let wanted = settings.machines.map_or(usual, |it| it as usize).min(sound);
+        !held.is_empty()
+            && self.sound_machines().filter(|it| !held.contains(&machine_at(&it.address))).count() < wanted
+    }
+
+    /// `None` unless the coordinator that placed the run is still alive.
+    fn machines_of(&self, run: RunId) -> Option<&BTreeSet<MachineId>> {
+        let allotment = self.checker.allotments.latest.get(&run)?;
+        let is_known = self.machines[allotment.coordinator.machine].life() == Some(allotment.coordinator);
+        is_known.then_some(&allotment.machines)
+    }
+
+    fn least_allotment(&self) -> usize {
+        self.machines.len().div_ceil(10).max(2)
+    }
+
+    /// Whether a run of a higher priority has been placed on its machines since it was.
+    fn has_been_displaced(&self, run: RunId) -> bool {
+        let latest = &self.checker.allotments.latest;
+        let mut higher = latest.iter().filter(|(it, _)| self.priority_of(**it) > self.priority_of(run));
+        latest.get(&run).is_some_and(|own| {
+            higher.any(|(_, it)| it.began > own.began && !it.machines.is_disjoint(&own.machines))
+        })
+    }
+
     /// The queue may wait for the machines of a run whose allotment it does not yet know.
     fn has_a_free_allotment(&self, record: &Record) -> bool {
-        let taken = started(record).map(|entry| {
-            let allotment = self.checker.allotments.latest.get(&entry.run())?;
-            let is_known = self.machines[allotment.coordinator.machine].life() == Some(allotment.coordinator);
-            is_known.then_some(allotment.machines.len())
-        });
-        let least = self.machines.len().div_ceil(10).max(2);
+        let taken = started(record).map(|entry| self.machines_of(entry.run()).map(BTreeSet::len));
+        let least = self.least_allotment();
         taken.sum::<Option<usize>>().is_some_and(|it| it == 0 || it + least <= self.sound_machines().count())
     }
 
@@ -159,8 +191,7 @@ impl World<'_> {
             assert!(!is_lone, "a lone run was not given {spare:?}");
             // A run that is cancelled and resumed is given a new allotment, perhaps before the record has shown the stop.
             // So is one that has given way.
-            let may_be_new = self.checker.cancelled.contains(&run)
-                || self.priority_of(run) < self.priority_of(RUN).max(Priority::Normal);
+            let may_be_new = self.checker.cancelled.contains(&run) || self.has_been_displaced(run);
             // A coordinator that is itself disturbed takes sound machines for lost, and then keeps them on probation.
             let were_left_out = latest
                 .get(&run)
