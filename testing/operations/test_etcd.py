@@ -4,8 +4,10 @@ import http.client
 import json
 import shutil
 import signal
+import time
 from contextlib import closing
 
+import pytest
 from conftest import until
 
 SHORT = 2_000_000
@@ -13,6 +15,11 @@ SHORT = 2_000_000
 
 def answer(cluster, path, machine=None):
     return until(path, lambda: (it := cluster.ask(path, machine=machine))[0] == 200 and it[1])
+
+
+def marks(site, machine):
+    """The etcds and lists of addresses that its disk has noted."""
+    return {tuple(it.name.split("-")[2:4]) for it in site.folder.glob(f"d{machine}/saved/etcd-*")}
 
 
 def members(cluster):
@@ -80,6 +87,48 @@ def test_an_etcd_may_be_replaced_at_its_address(site):
     site.etcd(200, "--data-dir=second.etcd", "--initial-cluster-token=second")
     second = cluster.start(2).finished(2, end=SHORT, copies=3)
     assert set(cluster.states()) == {first, second}
+
+
+@pytest.mark.parametrize("changes", [("address", "etcd"), ("etcd", "address")], ids=" then ".join)
+def test_a_machine_that_missed_two_changes_of_etcd_follows_the_others_however_late_they_boot(site, changes):
+    options = site.etcd()
+    etcd, cluster = site.processes[-1], site.cluster([0, 1, 2], *options).start()
+    first = cluster.finished(1, end=SHORT, copies=3)
+    cluster.kill(2)
+    for turn, change in enumerate(changes, 2):
+        if change == "address":
+            cluster.kill()
+            cluster.options = ["--etcd", f"{options[1]},http://{site.network}.202:2379"]
+            cluster.start(0, 1)
+        else:
+            etcd.kill()
+            etcd.wait()
+            site.etcd(200, "--data-dir=second.etcd", "--initial-cluster-token=second")
+        cluster.finished(turn, end=SHORT)
+        until("the marks", lambda turn=turn: any(len(marks(site, it)) == turn for it in (0, 1)))
+    cluster.kill()
+
+    cluster.boot(2)
+    until("the doubt", lambda: "keeps its etcd for life" in (site.folder / "agent2.log").read_text())
+    assert until("an answer", lambda: cluster.ask("/runs")[0]) == 503 and len(marks(site, 2)) == 1
+    cluster.start(0, 1).await_one_coordinator()
+    assert json.loads(answer(cluster, f"/runs/{first}", 2))["state"] == "finished"
+
+
+def test_a_record_that_an_empty_disk_has_begun_in_another_etcd_draws_no_machine_there(site):
+    old, new = site.etcd(), site.etcd(201, "--data-dir=second.etcd")
+    cluster = site.cluster([0, 1], *old).start()
+    cluster.finished(1, end=SHORT)
+    cluster.kill()
+    shutil.rmtree(site.folder / "d0")
+    moved = site.cluster([0, 1], *new)
+    moved.boot(0)
+    until("a record there", lambda: (it := moved.ask("/agent"))[0] == 200 and json.loads(it[1])["coordinator"])
+    moved.boot(1)
+    until("the refusal", lambda: "keeps its etcd for life" in (site.folder / "agent1.log").read_text())
+    # They greet each other meanwhile.
+    time.sleep(2)
+    assert until("an answer", lambda: moved.ask("/runs", machine=1)[0]) == 503 and len(marks(site, 1)) == 1
 
 
 def test_a_new_machine_that_names_another_etcd_counts_as_down(site):

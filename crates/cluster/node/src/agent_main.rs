@@ -135,6 +135,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         hold: tidewarp_process::hold::time,
     };
     let greeting = Greeting {
+        etcd_trail: Vec::new(),
         address: config.address.clone(),
         incarnation: config.incarnation,
         build: config.build,

@@ -8,7 +8,7 @@ use tidewarp_register::{EtcdTls, History, Host, Register, Supervision, Supervisi
 use tokio::sync::Notify;
 
 use super::options::{AgentOptions, Identity, split};
-use crate::saved::{EtcdTie, Home, Tie};
+use crate::saved::{EtcdTie, Home, Tie, Trail};
 
 /// The hosts that run etcd until some are declared dead.
 const FIRST_VOTERS: usize = 5;
@@ -92,6 +92,16 @@ impl Coordination {
     pub(crate) fn etcd_id(&self) -> Option<u64> {
         let Some(tie) = &self.tie else { return Some(0) };
         if let Tie::To(etcd) = *tie.state.borrow() { Some(etcd) } else { None }
+    }
+
+    /// The operator's etcds that this machine has used.
+    pub(crate) fn etcd_trail(&self) -> Trail {
+        self.tie.as_ref().map_or_else(Trail::new, |tie| tie.trail())
+    }
+
+    /// For that of another agent of this cluster.
+    pub(crate) fn take_etcd_trail(&self, trail: &Trail) {
+        self.tie.iter().for_each(|tie| tie.take_trail(trail));
     }
 
     /// For when another agent names another etcd, which may have taken the place of this one's.

@@ -2,11 +2,14 @@
 //!
 //! A record that is left behind in another etcd would be believed by any machine that still names that one. So a cluster does
 //! not move. An etcd may be replaced at its addresses, since no machine can then reach the old one.
+//!
+//! Two such changes look like a move to a machine that has missed the first. It goes on once another has shown it the steps between.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, Once, OnceLock};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidewarp_checkpoint::{ClusterId, Storage};
@@ -18,6 +21,13 @@ use super::Home;
 
 const MARK: &str = "etcd-";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// For so long a machine that finds no record at new addresses waits for the others, which may be starting too.
+const WAIT_FOR_A_TRAIL: Duration = Duration::from_secs(10);
+/// So many places fit in a greeting.
+const LONGEST_TRAIL: usize = 24;
+
+/// Where a machine has had its cluster's record, oldest first: each etcd's id, and the hash of its addresses.
+pub(crate) type Trail = Vec<(u64, u64)>;
 
 /// The name of an empty file in the cluster's folder. The one with the highest `turn` is in force.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +70,11 @@ pub(crate) struct EtcdTie {
     marks: Mutex<Vec<Mark>>,
     /// Whether the last of them is known to have the present record's lineage.
     is_current: AtomicBool,
+    /// The etcds to which other machines have gone on from that of the last mark.
+    successors: Mutex<BTreeSet<u64>>,
+    /// When it first found no record at new addresses.
+    found_none_at: OnceLock<Instant>,
+    warned: Once,
     pub state: watch::Sender<Tie>,
 }
 
@@ -78,8 +93,29 @@ impl EtcdTie {
             urls,
             marks: marks.into(),
             is_current: false.into(),
+            successors: Mutex::default(),
+            found_none_at: OnceLock::new(),
+            warned: Once::new(),
             state: watch::Sender::new(state),
         })
+    }
+
+    pub(crate) fn trail(&self) -> Trail {
+        let mut trail = Trail::from_iter(self.marks.lock().unwrap().iter().map(|it| (it.etcd, it.urls)));
+        trail.dedup();
+        trail.split_off(trail.len().saturating_sub(LONGEST_TRAIL))
+    }
+
+    /// For that of another machine of this cluster. Each of its steps has passed [`Self::check`] there.
+    pub(crate) fn take_trail(&self, trail: &[(u64, u64)]) {
+        let last = self.marks.lock().unwrap().last().copied();
+        let Some((last, (&(etcd, urls), earlier))) = last.zip(trail.split_last()) else { return };
+        let has_gone_on = match etcd == last.etcd {
+            // Only the addresses can tell two that share an id apart.
+            true => urls == self.urls && earlier.contains(&(last.etcd, last.urls)),
+            false => earlier.iter().any(|it| it.0 == last.etcd),
+        };
+        self.successors.lock().unwrap().extend(has_gone_on.then_some(etcd));
     }
 
     /// For each answer of an etcd, with the record that it has.
@@ -97,17 +133,28 @@ impl EtcdTie {
         }
         let stranger = owner.filter(|&it| it != cluster);
         let cure = format!("remove the files `{}/{MARK}*` on every machine", self.home.name());
+        let is_followed = |last: Mark| {
+            let has_kept_the_record = last.etcd == etcd && self.found_none_at.get().is_none();
+            let is_shown = has_kept_the_record || self.successors.lock().unwrap().contains(&etcd);
+            is_shown && record.is_some() && stranger.is_none()
+        };
         match last {
-            Some(last)
-                if last.urls != self.urls
-                    && (last.etcd != etcd || record.is_none() || stranger.is_some()) =>
-            {
+            Some(last) if last.urls != self.urls && !is_followed(last) => {
                 let refusal = format!(
                     "the cluster {cluster} keeps its etcd for life, and --etcd now names another. To move its runs there, start \
                      every agent with a new --etcd-name and without --cluster-id, and run `tidewarp adopt --from {cluster}`. \
-                     If the old etcd is gone for good, you can instead {cure}. If the other machines use the new one already, remove only this machine's"
+                     If the old etcd is gone for good, you can instead {cure}. If the other machines use the new one already, \
+                     this one follows them once it hears one that has had both. If none has, remove only this machine's files"
                 );
-                self.state.send_replace(Tie::Refused(refusal.clone()));
+                // Where the cluster has a record already, the machines that know why may only be slow to boot.
+                let since =
+                    record.map_or_else(|| Some(self.found_none_at.get_or_init(Instant::now)), |_| None);
+                if stranger.is_some() || since.is_some_and(|it| it.elapsed() >= WAIT_FOR_A_TRAIL) {
+                    self.state.send_replace(Tie::Refused(refusal.clone()));
+                } else {
+                    self.warned
+                        .call_once(|| tracing::warn!("waiting for the other machines, since {refusal}"));
+                }
                 return Err(refusal);
             }
             Some(last) if last.etcd != etcd => {

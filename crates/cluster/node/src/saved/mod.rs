@@ -21,7 +21,7 @@ mod volume;
 mod whereabouts;
 
 pub(crate) use adoption::{Account, Order};
-pub(crate) use etcd_tie::{EtcdTie, Tie};
+pub(crate) use etcd_tie::{EtcdTie, Tie, Trail};
 pub use folder::{Owner, SavedFolder};
 pub(crate) use foreign::{ForeignCopy, Kinship, Portion};
 pub(crate) use home::Home;

@@ -26,6 +26,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::Coordination;
 use super::handle::Handle;
+use crate::saved::Trail;
 use crate::transport::framing::{self, LARGEST_GREETING};
 use crate::transport::unauthenticated::Admission;
 use crate::transport::{net, parcels};
@@ -68,6 +69,8 @@ pub(crate) struct Greeting {
     /// See [`Coordination::etcd_id`].
     #[serde(default)]
     pub etcd: Option<u64>,
+    #[serde(default)]
+    pub etcd_trail: Trail,
 }
 
 impl Greeting {
@@ -225,6 +228,7 @@ impl Links {
     fn greeting(&self) -> Greeting {
         Greeting {
             etcd: self.coordination.as_ref().map_or(self.me.etcd, |it| it.etcd_id()),
+            etcd_trail: self.coordination.as_ref().map_or_else(Trail::new, |it| it.etcd_trail()),
             ..self.me.clone()
         }
     }
@@ -234,6 +238,8 @@ impl Links {
         let (peer, etcds) = (&greeting.address, self.greeting().etcd.zip(greeting.etcd));
         let has_other_etcd = etcds.is_some_and(|(own, theirs)| own != theirs);
         self.coordination.iter().filter(|_| has_other_etcd).for_each(|it| it.doubt_etcd_id());
+        let of_its_cluster = self.coordination.iter().filter(|_| greeting.cluster == self.me.cluster);
+        of_its_cluster.for_each(|it| it.take_etcd_trail(&greeting.etcd_trail));
         if greeting.cluster != self.me.cluster || has_other_etcd {
             self.warned_of_cluster.call_once(|| {
                 tracing::warn!(%peer, "an agent is of another cluster: its --cluster-id, its first five hosts or its etcd differ")

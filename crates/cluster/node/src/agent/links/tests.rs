@@ -23,8 +23,14 @@ impl Rig {
     async fn new(lane: Lane) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (agent, inbox) = Handle::new(RealSpool::new(&std::env::temp_dir(), 1 << 20).unwrap());
-        let me =
-            Greeting { address: "me".into(), incarnation: 0, build: 1, cluster: ClusterId(1), etcd: Some(0) };
+        let me = Greeting {
+            address: "me".into(),
+            incarnation: 0,
+            build: 1,
+            cluster: ClusterId(1),
+            etcd: Some(0),
+            etcd_trail: Vec::new(),
+        };
         let credentials = Credentials::generate(&["127.0.0.1"]).unwrap();
         let links = Links::new(me, None, agent, &credentials, Runtime::current(), Runtime::current());
         Self { links, inbox, peer: listener.local_addr().unwrap().to_string().into(), listener, lane }
