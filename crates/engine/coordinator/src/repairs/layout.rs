@@ -37,6 +37,8 @@ pub type Gainers = BTreeSet<(Address, Address)>;
 pub struct Plan {
     pub restatement: Restatement,
     pub gainers: Gainers,
+    /// Those of them that lack a group's pieces, and not just a spare manifest.
+    pub movers: Gainers,
     /// All that the new manifest names.
     pub keepers: BTreeSet<Address>,
 }
@@ -137,6 +139,7 @@ impl Layout {
                 moves.push(Move { from: group.clone(), to, source: source.clone() });
             }
         }
+        let movers = gainers.clone();
         let spares = self.spares(&able, turn, &mut keepers, groups);
         for spare in spares.iter().filter(|it| !self.with_spares.contains(*it)) {
             gainers.insert((spare.clone(), self.keepers[turn % self.keepers.len()].clone()));
@@ -151,7 +154,7 @@ impl Layout {
             is_catching_up: entry.standing == Standing::CatchingUp,
             submitted: entry.submitted,
         };
-        Some(Plan { restatement, gainers, keepers })
+        Some(Plan { restatement, gainers, movers, keepers })
     }
 
     /// Adds as many as the scenario needs. They differ from run to run.

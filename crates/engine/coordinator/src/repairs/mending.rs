@@ -32,6 +32,8 @@ pub struct Mending {
     /// The processes that it counts on, and whether each must be able to write.
     machines: BTreeMap<Address, (u64, bool)>,
     gainers: Gainers,
+    /// See [`Plan::movers`].
+    movers: Gainers,
     pub orders: BTreeSet<u64>,
 }
 
@@ -78,7 +80,10 @@ impl Mending {
         let does_better = || {
             let layout = Layout::of(&self.entry, present, roster)?;
             let plan = layout.plan(&self.entry, restatement.id, roster, &mut roster.groups.clone())?;
-            Some(slow_among(&plan.gainers) < slow_among(&self.gainers))
+            // A slow disk may be needed for a spare manifest, which is nothing beside a run's parts.
+            Some(
+                [&plan.movers, &plan.gainers].map(slow_among) < [&self.movers, &self.gainers].map(slow_among),
+            )
         };
         !self.gainers.iter().all(|(_, source)| is_whole(source))
             || (slow_among(&self.gainers) > 0 && does_better() == Some(true))
@@ -182,7 +187,7 @@ impl Coordinator {
         let mut groups = std::mem::take(&mut self.roster.groups);
         let plan = layout.plan(&entry, CheckpointId { epoch, sequence: 0 }, &self.roster, &mut groups);
         self.roster.groups = groups;
-        let Some(Plan { restatement, gainers, keepers }) = plan else {
+        let Some(Plan { restatement, gainers, movers, keepers }) = plan else {
             return self.repairs.end_mending(now, run, Ending::Failed);
         };
         let staying = layout.keepers.iter().find(|it| keepers.contains(*it));
@@ -201,7 +206,9 @@ impl Coordinator {
         };
         let orders = gainers.iter().cloned().map(fill).collect();
         let phase = Phase::Filling(Restating { restatement, source, keepers });
-        self.repairs.mendings.insert(run, Mending { phase, urgency, entry, machines, gainers, orders });
+        self.repairs
+            .mendings
+            .insert(run, Mending { phase, urgency, entry, machines, gainers, movers, orders });
         self.go_on_mending(now, run);
     }
 
@@ -217,8 +224,8 @@ impl Coordinator {
         let free = |machine| self.order(machine, &entry, layout.keepers[0].clone(), urgency, step.clone());
         let orders = layout.with_surplus.iter().map(free).collect();
         let machines = self.processes(layout.with_surplus.iter().map(|it| (it, false)));
-        let (phase, gainers) = (Phase::Freeing, Gainers::new());
-        let mending = Mending { phase, urgency, entry, machines, gainers, orders };
+        let (phase, gainers, movers) = (Phase::Freeing, Gainers::new(), Gainers::new());
+        let mending = Mending { phase, urgency, entry, machines, gainers, movers, orders };
         self.repairs.mendings.insert(mending.entry.run(), mending);
     }
 
