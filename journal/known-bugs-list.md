@@ -168,7 +168,7 @@ The stage `crowd` broke two checks in one of three runs. Neither is traced, and 
 
 ## Left by the second fixes
 
-The second batch of fixes took most rows above off the list. Each has its file in [bugs](bugs/). These are what it left or found. Only the first has a test.
+The second batch of fixes took most rows above off the list. Each has its file in [bugs](bugs/). These are what it left or found. Three have been mended since: [the slow disk](bugs/repair-turns-late-from-a-slow-disk.md), [the list](bugs/list-omits-the-run-of-a-returning-guest.md) and [the finish](bugs/finish-is-not-on-every-host.md). The rest have no test.
 
 - **A disk that turns slow.** On crowded cores, 6 of 20 tries left 483 to 572 of 879 parts on a disk that turned slow after the repair chose it. Before the fix it was all 879. The cause is not traced. Looking again when a slow disk recovers did not help.
   `test_a_repair_turns_from_a_disk_that_proves_slow_once_it_has_been_chosen` demands that the repair turns at all, and counts as an expected failure if half the parts or more stay. A guess is that a disk counts as slow only against the median, which crowding raises.

@@ -34,16 +34,16 @@ A stop at full speed is not tried where a test needs an exact place, or a tail t
 
 ## The simulator
 
-Three of its checks **are still eased.** Stricter ones were written, and passed 2,000 seeds and all but one of the simulator's tests at `5b866de6`. There was no time to try them after the fixes to the queue and to commands, so they were not merged.
+Three of its checks stayed eased for a while. Stricter ones were written, and passed 2,000 seeds and all but one of the simulator's tests at `5b866de6`. There was no time to try them after the fixes to the queue and to commands, so they were merged only later.
 
-| check | what it excuses | the stricter one |
+| check | what it excused | the stricter one |
 |---|---|---|
 | The queue's, in `world/sharing.rs` | Any new allotment of a lower run, and any wait while a higher run is unfinished | A new allotment only after a higher run was placed on its machines, and a wait only while higher runs hold machines that it needs |
 | The rule that acknowledged settings hold | The loss of a key, if any later command named it | Only if that command was not refused as overtaken, and its own values are in force |
 | `owed_a_hearing` | A guest that started while the register failed, for 8 s after that works again | It is owed a hearing as soon as the record names it |
 
-The last fails the kept case `guest-returns-under-an-unknown-record`: just after a coordinator takes office, a list omits a run and does not say that it is incomplete, though the record names the guest that has it.
-Whether the check or the product is wrong there is not known.
+The last failed the kept case `guest-returns-under-an-unknown-record`: just after a coordinator takes office, a list omits a run and does not say that it is incomplete, though the record names the guest that has it.
+[The product was wrong](bugs/list-omits-the-run-of-a-returning-guest.md).
 
 ## A second reading of two expectations
 

@@ -58,5 +58,5 @@ Seed 9500016086 showed [a deposed coordinator that doubted the record](deposed-c
 These were at `318c9a8d`, before the three mends above. Seed 9600045806 found two manifests with one id, and passes with them. The other four are two open bugs, each with a test in `testing/simulator/tests/sim/known_bugs.rs`.
 
 - **9600033273 and 9600035288.** After the record is lost, a run is called finished once one disk has its last manifest and every piece is found. That rule is new, and ended a 503 that could last for ever.
-  The checker demands that every host in reach has the manifest first, and we have left it so. Its check that every piece was held passes, and no GVT is named.
+  The checker demands that every host in reach has the manifest first, and we have left it so. Its check that every piece was held passes, and no GVT is named. [It has been mended since](finish-is-not-on-every-host.md).
 - **9600001110 and 9600060171.** A submission is refused for want of room, and a cancel follows in the same instant. A disk then has an entry for the run that no record held. Both fail at `5bfc0b4b` too. [The checker was wrong](call-off-is-taken-for-an-unrecorded-change.md).

@@ -1,6 +1,7 @@
-"""Repairs over a slow link and onto a slow disk, and a finished run whose holders are slow to boot."""
+"""Repairs over a slow link and onto a slow disk, and finished runs whose holders are slow to boot or away."""
 
 import json
+import shutil
 import socket
 import subprocess
 import threading
@@ -99,28 +100,63 @@ def test_a_piece_that_takes_long_to_cross_a_link_is_sent_once(site):
     assert size < sum(link.carried) < 1.5 * size
 
 
-def test_a_repair_turns_from_a_disk_that_proves_slow_once_it_has_been_chosen(site):
+@pytest.mark.parametrize("spares_come", ["before the loss", "after the loss"])
+def test_a_repair_turns_from_a_disk_that_proves_slow_once_it_has_been_chosen(site, spares_come):
     (site.folder / "slow.c").write_text(SLOW_DISK)
     subprocess.run(["cc", "-shared", "-fPIC", "slow.c", "-o", "slow.so"], cwd=site.folder, check=True)
     site.environment["LD_PRELOAD"] = str(site.folder / "slow.so")
     cluster, spares = site.cluster([0]).start(0, 1), [2, 3, 4]
     until("both machines", lambda: len(answer(cluster, "/cluster")["machines"]) == 2)
     runs = [cluster.finished(seed, end=20_000_000) for seed in range(40)]
-    cluster.start(*spares)
-    until("the spare copies", lambda: all(len(list(site.folder.glob(f"d{it}/saved/*.manifest"))) >= len(runs) for it in spares))
+    if spares_come == "before the loss":
+        cluster.start(*spares)
+        until("the spare copies", lambda: all(len(list(site.folder.glob(f"d{it}/saved/*.manifest"))) >= len(runs) for it in spares))
 
     for machine in spares:
+        (site.folder / f"d{machine}").mkdir(exist_ok=True)
         (site.folder / f"d{machine}/slow").touch()
     cluster.kill(1)
+    if spares_come == "after the loss":
+        # The slow one then lacks spare manifests under any plan.
+        cluster.start(*spares)
     chosen = until("a part", lambda: [it for it in spares if any(site.folder.glob(f"d{it}/saved/*.parquet*"))])[0]
     for machine in set(spares) - {chosen}:
         (site.folder / f"d{machine}/slow").unlink()
     until("the repairs", lambda: all(1 not in it for run in runs for it in holders(cluster, run)))
     parts = [it for run in runs for it in holders(cluster, run)]
     on_the_slow_disk = sum(chosen in it for it in parts)
-    assert on_the_slow_disk < len(parts)
-    if 2 * on_the_slow_disk >= len(parts):
-        pytest.xfail("a known issue: on a busy cluster the repair turns late")
+    assert 2 * on_the_slow_disk < len(parts)
+
+
+def test_a_finish_that_one_disk_shows_is_told_only_once_the_others_in_reach_keep_it(site):
+    hold = site.folder / "hold"
+    hold.write_text("1")
+    site.environment["TIDEWARP_HOLD"] = str(hold)
+    cluster = site.cluster([0, 1, 2]).start()
+    run = cluster.submit(1, copies=3)
+    cluster.kill()
+    for machine in 0, 1:
+        shutil.copytree(site.folder / f"d{machine}/saved", site.folder / f"backup{machine}")
+    hold.unlink()
+    cluster.start()
+    until("the run's end", lambda: cluster.status(run).get("state") == "finished")
+    cluster.kill()
+
+    # The first disk has the results, but no catalog has the finish. The second is old, and the third stays away.
+    for segment in site.folder.glob("d0/saved/catalog*"):
+        segment.unlink()
+    for segment in site.folder.glob("backup0/catalog*"):
+        shutil.copy(segment, site.folder / "d0/saved")
+    shutil.rmtree(site.folder / "d1/saved")
+    (site.folder / "backup1").rename(site.folder / "d1/saved")
+    cluster.start(0, 1)
+    until("the finish", lambda: cluster.status(run).get("state") == "finished")
+    cluster.kill()
+
+    shutil.rmtree(site.folder / "d0")
+    cluster.start(0, 1)
+    until("the finish again", lambda: cluster.status(run).get("state") == "finished")
+    assert cluster.gives(run, 1)
 
 
 def test_a_finished_run_names_the_holders_that_it_awaits_after_a_power_cut(site, etcd):

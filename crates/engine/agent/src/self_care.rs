@@ -46,6 +46,7 @@ impl Agent {
 
         self.election.has_empty_disk =
             self.epoch == EpochId::default() && self.catalog.replica.catalog.is_empty();
+        self.election.position = self.catalog.replica.position;
         let ailment = self.health.ailment();
         self.election
             .set_feeble(matches!(ailment, Some(Ailment::Drags | Ailment::Starved | Ailment::DiskHangs)));

@@ -46,8 +46,8 @@ impl Coordinator {
         let is_merging =
             || self.roster.alive().iter().any(|(machine, _)| !self.roster.has_holdings_of(machine));
         let is_sought = |it: &Address| origin.as_ref() == Some(it) && (self.is_unknown(it) || is_merging());
-        let belongs =
-            |machine| hosts.contains(machine) || runs.guest(machine).belongs() || is_sought(machine);
+        let is_named = |it: &Address| hosts.contains(it) || self.record.guests.contains(it);
+        let belongs = |machine| is_named(machine) || runs.guest(machine).belongs() || is_sought(machine);
         let awaited = match &self.record.census {
             Census::Incomplete { unheard } if unheard.iter().all(belongs) => unheard,
             // If the hosts have been given other names, any of them may be the one that was unheard.
@@ -142,8 +142,15 @@ impl Reach {
         let is_whole_finish = |it: &HeldManifest| {
             it.summary.outcome == Outcome::Finished && it.own_copysets.len() == it.copysets.max(1)
         };
-        let mut held = roster.holdings(run).filter_map(|(.., held)| held).flat_map(|it| &it.manifests);
-        Self { disks: roster.alive().len().max(if held.any(is_whole_finish) { 1 } else { 2 }), tidied }
+        let held = || roster.holdings(run).filter_map(|(.., held)| held).flat_map(|it| &it.manifests);
+        // A machine that has gone must not stand in for one that is up and lacks the manifest.
+        let is_last = |it: &&ManifestSummary| it.outcome == Outcome::Finished;
+        let gone = roster.manifests(run).filter(is_last).count()
+            - held().map(|it| &it.summary).filter(is_last).count();
+        Self {
+            disks: (roster.alive().len() + gone).max(if held().any(is_whole_finish) { 1 } else { 2 }),
+            tidied,
+        }
     }
 }
 

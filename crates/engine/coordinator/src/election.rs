@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_catalog::Replica;
+use tidewarp_catalog::{Position, Replica};
 use tidewarp_checkpoint::{Address, CheckpointId, Lineage};
 use tidewarp_messages::{AgentConfig, LeaderHeartbeat, Message, timing};
 
@@ -51,6 +51,8 @@ pub struct Election {
     pub is_draining: bool,
     /// Whether its disk shows no run, so that a new record has nothing to learn from it.
     pub has_empty_disk: bool,
+    /// That of its agent's copy of the catalog.
+    pub position: Option<Position>,
     /// Whether it has abdicated since it last took a census, or learnt that a checkpoint was saved.
     has_had_turn: bool,
     /// Whether that is only an abdication which a failing register may have kept the challenger from taking up.
@@ -127,6 +129,7 @@ impl Election {
             is_feeble: false,
             is_draining: false,
             has_empty_disk: false,
+            position: None,
             has_had_turn: false,
             may_have_abdicated_in_vain: false,
             left_behind: Vec::new(),
@@ -483,8 +486,10 @@ impl Election {
     }
 
     fn write_claim(&mut self, expected: Option<Bytes>, mut old: Record, outbox: &mut Outbox) {
-        if !self.config.hosts.contains(&self.config.address) {
-            old.guests.insert(self.config.address.clone());
+        let me = &self.config.address;
+        let is_new = !self.config.hosts.contains(me) && old.guests.insert(me.clone());
+        if is_new && !self.has_empty_disk && !old.has_merged(self.position) {
+            old.await_machines([me.clone()]);
         }
         // Another coordinator may have seen a shortage end.
         self.shortages.retain(|_, _| old.incarnation == self.config.incarnation);
@@ -581,6 +586,22 @@ mod tests {
             matches!(election.request, Some(Request::Claim(_)))
         };
         assert_eq!([Duration::ZERO, 2 * timing::DEFERENCE].map(claims_at), [false, true]);
+    }
+
+    #[test]
+    fn a_guest_that_takes_office_with_an_unheard_disk_has_the_record_await_it() {
+        let old = Record { census: Census::Complete, ..Record::default() };
+        let census_after = |position| {
+            let mut election = Election::new(AgentConfig { address: "guest".into(), ..config() });
+            election.position = position;
+            election.write_claim(None, old.clone(), &mut Recorder::new("guest".into()));
+            if let Some(Request::Claim(claim)) = election.request { claim.census } else { unreachable!() }
+        };
+        assert_eq!(census_after(None), Census::Incomplete { unheard: vec!["guest".into()] });
+        assert_eq!(
+            census_after(Some(Position { lineage: old.lineage(), revision: 1, term: 1 })),
+            Census::Complete
+        );
     }
 
     #[test]

@@ -5,8 +5,9 @@
 
 use tidewarp_catalog::{Catalog, Guest, Item};
 use tidewarp_checkpoint::Address;
-use tidewarp_messages::{AgentHeartbeat, Refusal};
+use tidewarp_messages::{AgentHeartbeat, HoldingsUpdate, Refusal};
 
+use crate::awaited::awaited;
 use crate::{Census, Coordinator};
 
 impl Coordinator {
@@ -16,7 +17,35 @@ impl Coordinator {
         let is_staying = |it: &&Address| self.roster.heartbeat(it).is_some_and(|it| !it.is_draining());
         let staying = hosts.chain(&self.record.guests).filter(is_staying);
         let new = Vec::from_iter(staying.map(|it| self.record.runs.guest(it)).filter(|it| !it.belongs()));
-        new.into_iter().for_each(|guest| self.record.push(Item::Guest(guest.moved())));
+        for guest in new {
+            // Its disk may have runs that no other has, so no list passes for complete between its entry and its hearing.
+            let machine = &guest.address;
+            if self.strangers.remove(machine)
+                && !self.roster.unheard(std::slice::from_ref(machine), &self.record).is_empty()
+            {
+                self.record
+                    .await_machines(awaited(&self.record, &self.roster).into_iter().chain([machine.clone()]));
+            }
+            self.record.push(Item::Guest(guest.moved()));
+        }
+    }
+
+    /// For a heartbeat that the roster has yet to take.
+    pub(super) fn note_if_stranger(
+        &mut self,
+        from: &Address,
+        heartbeat: &AgentHeartbeat,
+        holdings: &HoldingsUpdate,
+    ) {
+        if !self.roster.is_alive_as(from, heartbeat.incarnation) {
+            let is_blank =
+                holdings.runs.is_empty() && heartbeat.catalog.digest == Catalog::default().digest();
+            if is_blank || self.record.has_merged(heartbeat.catalog.position) {
+                self.strangers.remove(from);
+            } else {
+                self.strangers.insert(from.clone());
+            }
+        }
     }
 
     /// Hosts that are given an id may have none of that cluster's disks. So until the catalog has an item of this name, a new

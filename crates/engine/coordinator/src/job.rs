@@ -507,15 +507,13 @@ impl Job {
                 (self.machines_tried, self.had_idle_machines) = (findings.able_to_work(), false);
                 self.planned_at = context.now;
                 let resumed_with = self.settings.as_ref().filter(|_| is_resumed);
-                let is_proof = self.intent == Intent::Continue && base.proves_end_of(entry);
+                let unproved = base.unproved_end_of(entry).filter(|_| self.intent == Intent::Continue);
                 let plan = match plan_epoch(findings, base, launch, resumed_with, context) {
                     Ok(plan) => plan,
-                    Err(_) if is_proof => {
-                        context.events.extend([
-                            JobEvent::Dismiss(recovery.epoch),
-                            JobEvent::ProvedEnd,
-                            JobEvent::Done,
-                        ]);
+                    Err(_) if let Some(last) = unproved => {
+                        if recovery.prove_end(last, context)? {
+                            context.events.extend([JobEvent::Dismiss(recovery.epoch), JobEvent::Done]);
+                        }
                         return Ok(());
                     }
                     Err(end) => return recovery.end(end, context),

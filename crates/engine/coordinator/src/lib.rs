@@ -109,6 +109,8 @@ pub struct Coordinator {
     record: Record,
     budget_bytes: u64,
     roster: Roster,
+    /// The machines that came with a disk which this record had not heard.
+    strangers: BTreeSet<Address>,
     queue: Queue,
     telemetry: BTreeMap<RunId, Telemetry>,
     foresight: foresight::Foresight,
@@ -170,6 +172,7 @@ impl Coordinator {
             record,
             budget_bytes: config.budget_bytes,
             roster,
+            strangers: BTreeSet::new(),
             queue: Queue::default(),
             telemetry: BTreeMap::new(),
             foresight: Default::default(),
@@ -422,6 +425,7 @@ impl Coordinator {
         }
         self.is_review_due |= self.record.census == Census::NotTaken
             || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());
+        self.note_if_stranger(from, &heartbeat, &holdings);
         // A machine must not count as heard before its copy of the catalog is merged.
         let is_merged = self.take_report(&mut heartbeat.catalog);
         holdings.runs.retain(|&(run, _)| !self.record.runs.is_deleted(run));

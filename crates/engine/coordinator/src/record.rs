@@ -166,6 +166,26 @@ impl Record {
         position.is_some_and(|it| it.has_reached(self.lineage(), self.floor))
     }
 
+    /// Whether all that a copy at this position had has been taken into this record's catalog.
+    pub(crate) fn has_merged(&self, position: Option<Position>) -> bool {
+        position.is_some_and(|it| it.lineage == self.lineage())
+    }
+
+    /// Opens the census again, if that is over. One that has yet to be taken awaits them anyway.
+    pub(crate) fn await_machines(&mut self, machines: impl IntoIterator<Item = Address>) {
+        let mut unheard = match &self.census {
+            Census::NotTaken => return,
+            Census::Incomplete { unheard } => unheard.clone(),
+            Census::Complete => Vec::new(),
+        };
+        for machine in machines {
+            if !unheard.contains(&machine) {
+                unheard.push(machine);
+            }
+        }
+        self.census = Census::Incomplete { unheard };
+    }
+
     /// The copy with all that the record holds laid over it. Its entries are yet to be read [`Entry::under`] the record.
     pub fn laid_over(&self, copy: &Catalog) -> Catalog {
         let (mut all, working) = (copy.clone(), self.working.values().cloned().map(Item::from));

@@ -22,9 +22,3 @@ fn fail_with(complaint: &str, names: &[&str]) {
 fn a_run_should_keep_its_size_under_a_slow_coordinator() {
     fail_with("machines, and now has", &["allotment-shrinks"]);
 }
-
-/// A known issue: see `journal/bugs/five-seeds-of-thirty-thousand.md`.
-#[test]
-fn a_finish_that_is_found_should_reach_every_host_before_it_is_told() {
-    fail_with("a host in reach lacks its last manifest", &["finish-is-not-on-every-host"]);
-}

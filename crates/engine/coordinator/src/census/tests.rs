@@ -1,4 +1,4 @@
-use tidewarp_catalog::{Catalog, Date, Decisions, Item, Ticket, Turn};
+use tidewarp_catalog::{Catalog, Date, Decisions, Item, Position, Report, Ticket, Turn};
 use tidewarp_checkpoint::{ClusterId, HistoryId, Lineage, Manifest, Share, StopReason};
 use tidewarp_fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
 use tidewarp_messages::{AgentHeartbeat, Command, Refusal, RunHoldings};
@@ -179,6 +179,37 @@ fn a_record_waits_for_the_guests_that_it_names_though_the_catalog_has_lost_them(
     assert_eq!(coordinator.record.explain_absence(), unheard);
 }
 
+/// Heard once, before anything of its copy is merged, by a record whose census is complete.
+fn after_a_guests_first_word(digest: u64, position: Option<Position>) -> Coordinator {
+    let mut coordinator = census(&vec![both(manifest(2, FINAL)); 3]);
+    assert_eq!(coordinator.record.census, Census::Complete);
+    let catalog = Report { digest, position, ..Report::default() };
+    coordinator.hear_agent(LATER, &"guest".into(), AgentHeartbeat { catalog, ..heartbeat() }, holdings(&[]));
+    coordinator.review(LATER);
+    assert!(coordinator.record.runs.guest(&"guest".into()).belongs());
+    coordinator
+}
+
+#[test]
+fn a_guest_that_no_disk_named_is_awaited_from_its_entry_until_its_disk_is_heard() {
+    let earlier = Position { lineage: Lineage(1), revision: 9, term: 1 };
+    for position in [None, Some(earlier)] {
+        let mut coordinator = after_a_guests_first_word(7, position);
+        assert_eq!(coordinator.record.census, Census::Incomplete { unheard: vec!["guest".into()] });
+        coordinator.hear_disk("guest", &[], holdings(&[]));
+        coordinator.take_census(2 * LATER);
+        assert_eq!(coordinator.record.census, Census::Complete);
+    }
+}
+
+#[test]
+fn a_guest_whose_disk_is_empty_or_has_been_heard_keeps_no_list_waiting() {
+    let own = Position { lineage: NEW, revision: 1, term: 7 };
+    for (digest, position) in [(Catalog::default().digest(), None), (7, Some(own))] {
+        assert_eq!(after_a_guests_first_word(digest, position).record.census, Census::Complete);
+    }
+}
+
 #[test]
 fn a_record_that_begins_again_waits_for_the_guests_that_it_knew() {
     let (mut coordinator, mut outbox) = (census(&vec![both(manifest(2, 50)); 3]), Recorder::new("a".into()));
@@ -311,6 +342,23 @@ fn a_hold_outlasts_a_later_decision_that_did_not_know_of_it() {
     for coordinator in [census(&[held.clone(), later.clone()]), census(&[later]).after(&[held])] {
         assert_eq!(coordinator.own().retention(), Some(tidewarp_catalog::Retention::Held));
     }
+}
+
+#[test]
+fn a_machine_that_has_gone_shows_no_finish_for_one_that_lacks_it() {
+    let mut last = [manifest(2, FINAL)];
+    last[0].settings.copies = 3;
+    let outcome_if_the_third_has = |third: &[Manifest]| {
+        let mut coordinator = in_office(Record::new(NEW));
+        for (host, held) in HOSTS.into_iter().zip([&last, &last, third]) {
+            coordinator.hear_disk(host, &[entry(&manifest(2, 0), Current)], holdings(held));
+        }
+        coordinator.note_end_of(Duration::ZERO, &HOSTS[1].into(), heartbeat().incarnation);
+        assert_eq!(coordinator.roster.alive().len(), 2);
+        coordinator.take_census(LATER);
+        coordinator.own().outcome.clone()
+    };
+    assert_eq!([&[][..], &last].map(outcome_if_the_third_has), [Running, Finished]);
 }
 
 #[test]

@@ -45,11 +45,11 @@ impl Base {
         self.outcome == Outcome::Running
     }
 
-    /// Clients get no answer until that proof, so it must not wait for machines that only the run's copies need.
-    pub fn proves_end_of(&self, entry: Option<&Entry>) -> bool {
-        let is_awaited =
-            |(entry, last): (&Entry, &Manifest)| entry.manifest == last.id && entry.awaits_proof_of(last);
-        self.outcome == Outcome::Finished && entry.zip(self.manifest.as_deref()).is_some_and(is_awaited)
+    /// Clients get no answer until it is proved, so that must not wait for machines that only the run's copies need.
+    pub fn unproved_end_of(&self, entry: Option<&Entry>) -> Option<CheckpointId> {
+        let (entry, last) =
+            entry.zip(self.manifest.as_deref()).filter(|_| self.outcome == Outcome::Finished)?;
+        (entry.manifest == last.id && entry.awaits_proof_of(last)).then_some(last.id)
     }
 }
 

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Outcome, PieceId};
+use tidewarp_checkpoint::{Address, Manifest, Outcome, PieceId};
 use tidewarp_messages::{ToAgent, timing};
 
 use super::findings::{Findings, tree};
@@ -126,7 +126,11 @@ pub fn copy_pieces(findings: &Findings, context: &mut JobContext) -> Option<(Cop
 /// Gives every member those that the record names. Copies of a last manifest prove a finish, so an unproved one gets none.
 fn copy_manifests(entry: &Entry, findings: &Findings, outbox: &mut Outbox) {
     let named = findings.manifests.iter().filter(|it| [entry.manifest, entry.saved].contains(&it.id));
-    let named = named.filter(|it| !it.is_final() || entry.published_gvt().is_some());
+    let is_proved = |last: &Manifest| {
+        let is_whole = || last.pieces().all(|piece| findings.holders.contains_key(&piece.id));
+        entry.published_gvt().is_some() || (entry.outcome == Outcome::Finished && is_whole())
+    };
+    let named = named.filter(|it| !it.is_final() || is_proved(it));
     let files =
         named.filter_map(|it| findings.file_with(it.id).filter(|file| it.is_final() || !file.is_final()));
     for manifest in BTreeMap::from_iter(files.map(|it| (it.id, it))).into_values() {
@@ -173,6 +177,7 @@ mod tests {
             invitation: None,
             step,
             rescue: None,
+            proof: None,
             copies_due: None,
         };
         with_context(|context| {

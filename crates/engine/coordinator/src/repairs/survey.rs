@@ -47,14 +47,17 @@ impl Survey {
             Stage::Recovering(recovery) => {
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
                 let goal = if entry.is_none_or(Entry::is_queued) { Goal::Hold } else { Goal::Repair };
-                let plan = findings.choose_base(goal, entry, None, context.roster).and_then(|base| {
-                    context.events.push(JobEvent::FoundPieces);
-                    let is_proof = base.proves_end_of(entry);
-                    plan_epoch(findings, base, None, None, context)
-                        .inspect_err(|_| context.events.extend(is_proof.then_some(JobEvent::ProvedEnd)))
-                });
-                let plan = match plan {
+                let base = match findings.choose_base(goal, entry, None, context.roster) {
+                    Ok(base) => base,
+                    Err(end) => return recovery.end(end, context),
+                };
+                context.events.push(JobEvent::FoundPieces);
+                let unproved = base.unproved_end_of(entry);
+                let plan = match plan_epoch(findings, base, None, None, context) {
                     Ok(plan) => plan,
+                    Err(end) if let Some(last) = unproved => {
+                        return if recovery.prove_end(last, context)? { Err(end) } else { Ok(()) };
+                    }
                     Err(end) => return recovery.end(end, context),
                 };
                 findings.check_for_a_host(context)?;
