@@ -25,9 +25,13 @@ struct Epoch {
 impl Epoch {
     /// By tile.
     fn computers(&self) -> Vec<usize> {
+        self.agents().into_iter().map(|it| it % COMPUTERS).collect()
+    }
+
+    fn agents(&self) -> Vec<usize> {
         let members = self.members.iter().zip(&self.work.workers_per_machine);
         let of_workers =
-            Vec::from_iter(members.flat_map(|(it, &workers)| vec![number(it) % COMPUTERS; workers as usize]));
+            Vec::from_iter(members.flat_map(|(it, &workers)| vec![number(it); workers as usize]));
         self.work.owners.iter().map(|&owner| of_workers[owner as usize]).collect()
     }
 }
@@ -180,6 +184,9 @@ fn a_lost_sibling_is_blamed_alone_and_found_as_soon_as_any_machine_and_no_tile_l
                 assert!(watcher.accused.iter().all(|it| *it == victim), "{case}: {:?}", watcher.accused);
                 assert_eq!(next.work.workers_per_machine.iter().filter(|&&it| it > 0).count(), AGENTS - 1);
                 assert!(!are_siblings || next.computers() == before.computers(), "{case}");
+                let mut moved =
+                    before.agents().into_iter().zip(next.agents()).filter(|(from, to)| from != to);
+                assert!(!are_siblings || moved.all(|(from, _)| from == number(&victim)), "{case}");
                 next.began - struck_at
             };
             let (alone, shared) = (stall(false, 0), [0, 1, 2].map(|place| stall(true, place)));
