@@ -23,7 +23,7 @@ That is **1.33 times, and 2.7 s for each fault.** The twice that was measured be
 So a plain loss was within the target already, and nothing here changes its cost. The largest part is the lost work. Cuts back to back would save 0.2 s of it, and cost a run 3% all the time.
 
 But some faults cost several times as much. We looked for those with 10 and 20 real agents in network namespaces, and with 100 to 600 in the simulator, whose tasks took 20 ms.
-The figures are single runs, and give the seconds from the fault to the beginning of the next epoch.
+The figures are single runs, from before the changes of the last section but one, and give the seconds from the fault to the beginning of the next epoch.
 
 | fault | where | before | after |
 |---|---|---|---|
@@ -85,9 +85,13 @@ That proves less than it seems, since the allowance was then mostly 2 to 4 s. An
 | A pause during an enrolment was waited for, for 3.4 s | Nothing. There is no roll call then |
 | The first three seconds after a loss went at a quarter of the pace or less. The critical path lay on the lost computer's neighbour in the list | Nothing. That machine takes the new copies of the kept runs, but we did not show that this is the cause |
 
+Three nights then met five such faults, though none was on the coordinator's machine. They took **16.7, 30.5 and 16.3 s,** with one recovery for each fault and no other restart.
+The two calm nights before them took 31.0 s, on fresh agents, and 17.5 s. Against calm nights of about 15 s that is 3.7 s for each fault, where it had been 9, so **600 agents still miss the 2.9 s.**
+The three changes were not timed apart, and the new coordinator's wait was not tried there. Two faults struck within 4 s of a night's start, before its first checkpoint, and cost all its work.
+
 ## What is left
 
 - **A partial cut costs 5 s:** 3 s until a link breaks, and 1.5 s for the next enrolment's probes to find the same. Probes after a shorter stall would cost 20,000 packets at each slow cut.
 - **An idle machine among hundreds is missed only after 3 s,** and one that is loading after 2.4 s. A shorter wait would fall on the busiest seconds of an epoch.
-- **A machine that finds itself starved ends its epoch as a failure,** which two of four calm runs of the tenfold city met. A planned restart would save the work since the last cut, but would wait for that machine to make one. It was not built.
+- **A machine that finds itself starved ends its epoch as a failure,** which three of six calm runs of the tenfold city met. A planned restart would save the work since the last cut, but would wait for that machine to make one. It was not built.
 - A pause of 0.4 s is still taken for a loss on up to 200 machines. The system's acknowledgements could tell a paused process from a lost machine, but to wait for it would make each long pause dearer.
