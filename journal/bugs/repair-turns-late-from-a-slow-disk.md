@@ -15,4 +15,4 @@ With four machines left, any plan gives the slow one a spare manifest, so it cou
 **What is left.** The disk is found slow by its reads. Its `write_time` stayed near 100 ms while each write took over 500, probably because writes that end together give one long sample, which is capped, and many of nought.
 That figure also sets the limits on hangs and rates the machines of a run, so it was left alone.
 
-**The cost.** None that can be measured.
+**The cost.** One more small set for each mending. It was not timed.
