@@ -34,11 +34,16 @@ impl Computers {
     }
 
     /// Gives like computers equally many workers, however many of their agents are left out. Their cores are all still there,
-    /// and a machine has few neighbours only if all have the same number.
+    /// and a machine has few neighbours only if all have the same number. Unless a run asks for its workers, an agent takes
+    /// more than it offers only in place of a sibling, so like computers have equally many agents, up or not.
     pub fn even_out(&self, machines: &[&Address], workers: &mut [u32], asked: Option<u32>, roster: &Roster) {
         let working = Vec::from_iter(self.0.iter().filter(|agents| workers[agents[0]] > 0));
-        let size =
-            |&at: &usize| roster.heartbeat(machines[at]).map(|it| (it.cores, it.core_set.map(|it| it.count)));
+        let mut agents = BTreeMap::<u64, u32>::new();
+        roster.core_sets().filter(|_| asked.is_none()).for_each(|id| *agents.entry(id).or_default() += 1);
+        let size = |&at: &usize| {
+            let heartbeat = roster.heartbeat(machines[at])?;
+            Some((heartbeat.cores, heartbeat.core_set.map(|it| (it.count, agents.get(&it.id)))))
+        };
         let sizes = Vec::from_iter(working.iter().copied().flatten().map(size));
         if sizes.len() == working.len() || sizes.iter().any(|it| *it != sizes[0]) {
             return;

@@ -198,6 +198,21 @@ fn a_lost_sibling_is_blamed_alone_and_found_as_soon_as_any_machine_and_no_tile_l
 }
 
 #[test]
+fn an_agent_takes_more_workers_than_it_offers_only_in_place_of_a_sibling() {
+    let mut lopsided = plan(6, 7, true);
+    (lopsided.cluster.computers, lopsided.cluster.cores) = (vec![0, 0, 0, 0, 0, 0, 1], 2);
+    lopsided.settings.workers = None;
+    let (_, watcher) = watch(lopsided, Watcher::default());
+    assert_eq!(watcher.epochs.values().next().unwrap().work.workers_per_machine, [2; 7]);
+
+    let mut even = plan(6, AGENTS, true);
+    (even.cluster.cores, even.settings.workers) = (1, None);
+    let watcher = strike(even, Fault::KilledAgent, Mark::Published, 1, 120);
+    let workers = &watcher.epochs.values().nth(1).unwrap().work.workers_per_machine;
+    assert_eq!(workers.iter().sum::<u32>() as usize, AGENTS, "{workers:?}");
+}
+
+#[test]
 fn a_workers_failure_is_held_against_its_own_agent() {
     for fault in [Fault::KilledWorker, Fault::PausedWorker, Fault::StarvedMachine, Fault::DoomedWorkers] {
         for place in 0..3 {
