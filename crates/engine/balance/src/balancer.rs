@@ -119,6 +119,8 @@ impl Balancer {
         for tile in loads.iter().flat_map(|load| &load.tiles) {
             self.bytes[tile.tile as usize] = tile.bytes;
         }
+        crate::trial::trace_loads(&self.topology, loads, left);
+        let began = std::time::Instant::now();
         let mut planned = owners.to_vec();
         if self.settings.balancer != Metric::None && self.measure(loads) {
             planned = self.end_period(planned, left);
@@ -129,6 +131,7 @@ impl Balancer {
         memory::relieve(&mut draft, self.settings.memory)?;
 
         let changes = owners.iter().zip(&draft.owners).enumerate().filter(|(_, (from, to))| from != to);
+        crate::trial::trace(|| format!("M {} {}", changes.clone().count(), began.elapsed().as_micros()));
         Ok(changes.map(|(tile, (_, &to))| Move { tile: tile as TileId, to }).collect())
     }
 

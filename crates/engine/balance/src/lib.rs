@@ -9,6 +9,7 @@ mod balancer;
 mod measure;
 mod placement;
 mod planner;
+mod trial;
 
 pub use balancer::Balancer;
 pub use measure::load::{HostSample, WorkerLoad};

@@ -197,6 +197,7 @@ impl GridPlanner {
         let walled = self.grid.clone().map(|grid| judge(grid, MOST_MOVED_BY_WALLS));
         let relieved = self.grid.as_ref().and_then(|grid| standins::bring_in(grid, situation, &self.zones));
         let plans = [sorted, relieved.map(|grid| judge(grid, 0.0)), walled];
+        crate::trial::trace(|| format!("G {bearing:.2} {:.3} {:?}", outlook.error, plans.each_ref().map(|it| it.as_ref().map(|it| (it.gain as f32, it.stall_ns as u64 / 1000000)))));
         // Each is credited only with what the cheaper ones could not gain.
         let mut of_cheaper = 0.0;
         for (forgone_ns, plan) in self.forgone_ns.iter_mut().zip(&plans).rev() {
