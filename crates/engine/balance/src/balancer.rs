@@ -96,7 +96,7 @@ impl Balancer {
             machine_noise: Noise::default(),
             worker_noise: Noise::default(),
             planner: GridPlanner::new(&graph, &topology, settings.cell)
-                .map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, &topology, owners))),
+                .map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, owners))),
             graph: Arc::new(graph),
             topology,
         }
@@ -185,8 +185,7 @@ impl Balancer {
                     left_ns,
                     error: ERROR_FOR_NOISE * machine_noise,
                 };
-                let plan = planner.plan(&before, &draft, outlook);
-                plan.inspect(|_| self.speeds.accept_changes(&recent)).unwrap_or(owners)
+                planner.plan(&before, &draft, outlook).unwrap_or(owners)
             }
             Planner::Diffusion(links) => {
                 let worker_noise = self.worker_noise.observe(&before.worker_times(), &draft.worker_times());

@@ -9,6 +9,32 @@ pub fn number(name: &str, usual: f64) -> f64 {
     std::env::var(format!("TIDEWARP_TRIAL_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(usual)
 }
 
+pub struct Knobs {
+    pub spending: f64,
+    pub power: f64,
+    pub most_links: usize,
+    pub reach: f64,
+    pub loan_ms: f64,
+    pub belief: f64,
+    pub sort: f64,
+    pub life: f64,
+    pub fixed: f64,
+    pub order: f64,
+}
+
+pub static KNOBS: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| Knobs {
+    spending: number("SPENDING", 1.0),
+    power: number("POWER", 16.0),
+    most_links: number("LINKS", 8.0) as usize,
+    reach: number("REACH", 0.75),
+    loan_ms: number("LOAN_MS", 30.0),
+    belief: number("BELIEF", 0.35),
+    sort: number("SORT", 1.0),
+    life: number("LIFE", 3.0),
+    order: number("ORDER", -1.0),
+    fixed: number("FIXED", 0.4),
+});
+
 pub fn trace(line: impl FnOnce() -> String) {
     let Ok(path) = std::env::var("TIDEWARP_TRIAL_TRACE") else { return };
     if let Ok(mut file) = std::fs::OpenOptions::new().append(true).create(true).open(path) {

@@ -8,16 +8,19 @@ use tidewarp_model::WorkerId;
 
 /// In a wave a worker gives and takes at most one in this many of the mean worker's tiles.
 const WAVES_FOR_ALL_TILES: usize = 8;
+/// Or this many, if the whole plan is no more than one such wave.
+const TILES_IN_A_SMALL_WAVE: usize = 18;
 
 #[derive(Default)]
 pub struct Moving {
     waiting: Vec<Move>,
+    planned: usize,
     has_begun: bool,
 }
 
 impl Moving {
     pub fn new(moves: Vec<Move>) -> Self {
-        Self { waiting: moves, has_begun: false }
+        Self { planned: moves.len(), waiting: moves, has_begun: false }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -28,7 +31,9 @@ impl Moving {
         if self.is_idle() || (std::mem::replace(&mut self.has_begun, true) && !is_everyone_home) {
             return Vec::new();
         }
+        let is_small = self.planned * WAVES_FOR_ALL_TILES <= owners.len();
         let most = owners.len().div_ceil(workers as usize * WAVES_FOR_ALL_TILES);
+        let most = if is_small { most.max(TILES_IN_A_SMALL_WAVE) } else { most };
         let (mut given, mut taken) = (vec![0; workers as usize], vec![0; workers as usize]);
         let has_room = |shift: &mut Move| {
             let (given, taken) =

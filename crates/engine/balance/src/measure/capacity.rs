@@ -112,7 +112,7 @@ impl CapacityMeter {
             loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.committed_events as f64).sum::<f64>();
         let executed_ns =
             loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.executed_ns as f64).sum::<f64>();
-        let fixed_ns = FIXED_COST * executed_ns / self.machines.len() as f64;
+        let fixed_ns = crate::trial::KNOBS.fixed * executed_ns / self.machines.len() as f64;
         let note = |((machine, loads), speed): ((&mut Machine, &[WorkerLoad]), Option<f64>)| {
             let speed = speed.map_or(machine.speed(), |speed| speed / usual_speed);
             machine.speed.add(speed * weight, weight);
@@ -133,7 +133,7 @@ impl CapacityMeter {
         let mut capacity = Capacity {
             workers: Vec::new(),
             machines: Vec::new(),
-            fixed_cost: FIXED_COST,
+            fixed_cost: crate::trial::KNOBS.fixed,
             is_saturated: Vec::new(),
             busiest: self.machines.iter().filter_map(|it| it.load.value()).reduce(f64::max).unwrap_or(1.0),
         };

@@ -118,27 +118,16 @@ impl Speeds {
         }
     }
 
-    /// The capacities to plan by, in the unit of the recent ones. A recent one counts only if its machine has changed.
+    /// The capacities to plan by, in the unit of the recent ones. Most of a surprise soon passes, but for what is beyond a change.
     pub fn steady(&self, recent: &[f64]) -> Vec<f64> {
-        let lasting = self.capacities();
+        let (lasting, (_, least_change)) = (self.capacities(), self.surprises(recent));
         let unit = median(recent.iter().zip(&lasting).map(|(a, b)| a / b).collect()).unwrap_or(1.0);
-        let choices = recent.iter().zip(lasting).zip(self.changes(recent));
-        choices.map(|((&recent, lasting), change)| change.map_or(lasting * unit, |_| recent)).collect()
-    }
-
-    /// Forgets the past of the machines that have changed, once that has lasted long enough to act on.
-    pub fn accept_changes(&mut self, recent: &[f64]) {
-        let (usual, changes) = (self.usual(), self.changes(recent));
-        for (it, change) in self.0.iter_mut().zip(changes) {
-            if let Some(change) = change {
-                (it.log, it.seconds) = (near(usual, it.log + change), SECONDS_OF_A_CHANGE);
-            }
-        }
-    }
-
-    fn changes(&self, recent: &[f64]) -> Vec<Option<f64>> {
-        let (surprises, least) = self.surprises(recent);
-        surprises.into_iter().map(|it| (it.abs() > least).then_some(it)).collect()
+        let expected = |(recent, lasting): (&f64, f64)| {
+            let surprise = (recent / lasting / unit).max(f64::MIN_POSITIVE).ln();
+            let passing = (1.0 - crate::trial::KNOBS.belief) * surprise.clamp(-least_change, least_change);
+            lasting * unit * (surprise - passing).exp()
+        };
+        recent.iter().zip(lasting).map(expected).collect()
     }
 
     /// How far each capacity is from what was known, in logarithms, and how far is a change.

@@ -7,7 +7,8 @@
 
 use super::Rank;
 
-const MOST_DIRECT_LINKS: usize = 8;
+/// The balancer gives a machine up to eight neighbours, and it sends to a few more while tiles move.
+const MOST_DIRECT_LINKS: usize = 12;
 /// A machine counts as being sent to for this many batches after the last frame for it.
 const RECENT_BATCHES: u64 = 16;
 /// On fewer machines the second hop would cost more than it saves.

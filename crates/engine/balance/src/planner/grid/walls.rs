@@ -8,23 +8,15 @@ use super::{Situation, weight_of};
 const MOST_PASSES: usize = 4;
 const MOST_STEPS_IN_A_PASS: usize = 60;
 
-/// Each wall that moves must lower the sum of the machines' weights by `least_gain` of it. In all they pass about
-/// `most_moved` of the tiles at most.
-pub fn fit(grid: &mut Grid, situation: &Situation, least_gain: f64, most_moved: f64) {
-    let mut moved = 0.0;
-    for pass in 1..=MOST_PASSES {
-        let before = moved;
-        for axis in [0, 1] {
+/// Each wall that moves must lower the sum of the machines' weights by `least_gain` of it.
+pub fn fit(grid: &mut Grid, situation: &Situation, least_gain: f64) {
+    for _ in 0..MOST_PASSES {
+        let steps = [0, 1].map(|axis| {
             let mut fitting = Fitting::new(grid, situation, axis);
-            // The first axis must leave some to the second.
-            let limit = if pass == 1 && axis == 0 { most_moved / 2.0 } else { most_moved };
-            for _ in 0..MOST_STEPS_IN_A_PASS {
-                let step = (moved < limit).then(|| fitting.take_best_step(&mut grid.walls[axis], least_gain));
-                let Some(Step { first, last, .. }) = step.flatten() else { break };
-                moved += (last + 1 - first) as f64 / f64::from(situation.graph.size[axis]);
-            }
-        }
-        if moved == before {
+            let steps = std::iter::from_fn(|| fitting.take_best_step(&mut grid.walls[axis], least_gain));
+            steps.take(MOST_STEPS_IN_A_PASS).count()
+        });
+        if steps == [0; 2] {
             return;
         }
     }
