@@ -36,7 +36,9 @@ const SORTING_INTERVAL_NS_PER_TILE: f64 = 25e3;
 /// What a new grid stalls the run for in any case.
 const SORTING_NS: f64 = 100e6;
 /// What moving every tile costs besides its bytes: new links, fresh pages, and a run that must regain its pace.
-const SETTLING_NS: f64 = 450e6;
+const LEAST_SETTLING_NS: f64 = 450e6;
+/// For each LP of a machine.
+const SETTLING_NS_PER_LP: f64 = 22e3;
 /// Whatever calls for a plan may pass. So what the want of it has cost, and will in this much more time, must repay it.
 const NEAR_FUTURE_NS: f64 = 1.2e9;
 /// A move stalls a run about this many times as long if tiles must fetch their inputs, such as a study's plans.
@@ -173,6 +175,8 @@ impl GridPlanner {
         if bearing == 0.0 || !draft.ideal_time().is_normal() {
             return None;
         }
+        let lps_each = draft.graph.sizes.iter().sum::<f64>() / self.zones.len() as f64;
+        let settling_ns = LEAST_SETTLING_NS.max(SETTLING_NS_PER_LP * lps_each);
         let cost = |draft, owners: &[WorkerId]| Reckoning::new(draft, owners, 0.0).cost();
         let before = LazyCell::new(|| [earlier, draft].map(|it| cost(it, &draft.owners)));
         let judge = |owners: Vec<WorkerId>, least_stall_ns: f64, doubt: f64| {
@@ -180,7 +184,7 @@ impl GridPlanner {
             let change = (cost(earlier, &owners) - before[0]).max(after.cost() - before[1]);
             let moved = owners.iter().zip(&draft.owners).filter(|(to, from)| to != from).count();
             let stall_ns =
-                least_stall_ns + SETTLING_NS * moved as f64 / owners.len() as f64 + after.longest_moving_ns();
+                least_stall_ns + settling_ns * moved as f64 / owners.len() as f64 + after.longest_moving_ns();
             Candidate { owners, gain: (-change.exp_m1() - doubt) * bearing, stall_ns: self.surprise * stall_ns }
         };
         let lives_ns = [KNOBS.life * 1e9, LIFE_FOR_AGE * self.age_ns].map(|it| it.min(outlook.left_ns));

@@ -27,6 +27,10 @@ const FRAME_NS: f64 = 5e3;
 /// of its load.
 const CROSSING_WORKERS: f64 = 0.01;
 const CROSSING_MACHINES: f64 = 0.06;
+/// For restless machines: what any plan stalls the run for, and one that moves every tile, in a small city and a large one.
+const STALL_S: f64 = 0.04;
+const STALL_OF_ALL_S: f64 = 0.7;
+const STALL_OF_ALL_FOR_WORK: f64 = 0.0007;
 
 /// A square city of tiles on some machines.
 #[derive(Clone, Copy)]
@@ -45,6 +49,10 @@ pub struct CostModel {
     /// Whether outside load takes 60% of every tenth worker's core, or of every tenth machine if its workers share
     /// cores, from a third of the way through.
     pub slowed: bool,
+    /// Whether machines' speeds come and go as those of 100 virtual machines did, and a plan stalls the run as it did there.
+    pub restless: bool,
+    /// When the run begins. It decides which restless machines are slow.
+    pub clock_s: f64,
     /// Whether workers with time to spare fill it with work that is undone.
     pub wasteful: bool,
     /// Whether the balancer is told that tiles must fetch inputs when they move.
@@ -60,6 +68,7 @@ pub struct Outcome {
     /// The most in any one period.
     pub most_moves: usize,
     pub rounds: usize,
+    pub plans: usize,
     /// For a machine, averaged over the run.
     pub neighbours: f64,
     pub planning: Duration,
@@ -120,6 +129,8 @@ impl CostModel {
             packet_ns: 10e3,
             least_speed: 1.0,
             slowed: false,
+            restless: false,
+            clock_s: 0.0,
             wasteful: false,
             has_inputs: false,
             noise: 0.05,
@@ -136,7 +147,7 @@ impl CostModel {
 
     pub fn run_on(&self, hosts: Vec<Host>, settings: &Settings) -> Outcome {
         let none = vec![None; self.side * self.side];
-        self.go(deal(&square_map(self.side), None, &hosts, settings, &none, Duration::ZERO), hosts, settings)
+        self.go(deal(&self.map(), None, &hosts, settings, &none, Duration::ZERO), hosts, settings)
     }
 
     #[allow(dead_code, reason = "the example shares this file, and has no use for it")]
@@ -145,7 +156,7 @@ impl CostModel {
     }
 
     fn go(&self, mut owners: Vec<WorkerId>, mut hosts: Vec<Host>, settings: &Settings) -> Outcome {
-        let mut balancer = Balancer::new(&square_map(self.side), &hosts, &owners, settings);
+        let mut balancer = Balancer::new(&self.map(), &hosts, &owners, settings);
         if self.has_inputs {
             balancer.expect_fetching();
         }
@@ -153,11 +164,12 @@ impl CostModel {
         let (mut outcome, mut now) = (Outcome::default(), 0.0);
 
         while now < 1.0 {
+            let model = Self { clock_s: self.clock_s + outcome.seconds, ..*self };
             let rates = self.rates(now, &owners);
-            let whole_run_ns = self.time_for(now, |worker| rates.workers[worker]);
+            let whole_run_ns = model.time_for(now, |worker| rates.workers[worker]);
             let span = (PERIOD_NS / whole_run_ns).min(1.0 - now + 1e-9);
-            let wall_ns = self.time_for(now, |worker| rates.workers[worker] * span + moved[worker] * MOVE_NS);
-            let loads = self.reports(now, span, wall_ns, &owners, &rates);
+            let wall_ns = model.time_for(now, |worker| rates.workers[worker] * span + moved[worker] * MOVE_NS);
+            let loads = model.reports(now, span, wall_ns, &owners, &rates);
 
             let started = Instant::now();
             let moves = balancer
@@ -169,6 +181,11 @@ impl CostModel {
                 moved[std::mem::replace(&mut owners[order.tile as usize], order.to) as usize] += 1.0;
                 moved[order.to as usize] += 1.0;
             }
+            if self.restless && !moves.is_empty() {
+                let whole_s = STALL_OF_ALL_S.max(STALL_OF_ALL_FOR_WORK * self.work_s);
+                outcome.seconds += STALL_S + whole_s * moves.len() as f64 / owners.len() as f64;
+            }
+            outcome.plans += usize::from(!moves.is_empty());
             now += span;
             outcome.seconds += wall_ns / 1e9;
             outcome.moves += moves.len();
@@ -178,6 +195,12 @@ impl CostModel {
         }
         hosts.iter_mut().zip(balancer.speeds()).for_each(|(host, speed)| host.speed = speed);
         Outcome { owners, hosts, ..outcome }
+    }
+
+    /// Restless machines run the real city, whose tiles have 256 LPs.
+    fn map(&self) -> TileGeometry {
+        let map = square_map(self.side);
+        if self.restless { TileGeometry { sizes: vec![256; map.tiles()], ..map } } else { map }
     }
 
     fn workers(&self) -> usize {
@@ -192,7 +215,18 @@ impl CostModel {
     /// The part of a core that outside load leaves to a worker.
     fn share(&self, now: f64, worker: usize) -> f64 {
         let victim = if self.workers_each > self.cores_each { worker / self.workers_each } else { worker };
-        if self.slowed && now > 1.0 / 3.0 && victim % 10 == 3 { 0.4 } else { 1.0 }
+        let share = if self.slowed && now > 1.0 / 3.0 && victim % 10 == 3 { 0.4 } else { 1.0 };
+        if self.restless { share * self.left_by_the_host(victim as u64) } else { share }
+    }
+
+    /// One machine in twenty loses 45% of its cores for 20 s. All lose something that changes every 5 s, and more that changes
+    /// every 0.4 s.
+    fn left_by_the_host(&self, machine: u64) -> f64 {
+        let draw = |spell_s: f64| {
+            let spell = (self.clock_s / spell_s + (mix(machine) % 100) as f64 / 100.0) as u64;
+            (mix(mix(spell ^ spell_s.to_bits()) ^ machine) % 1000) as f64 / 1000.0
+        };
+        (if draw(20.0) < 0.05 { 0.55 } else { 1.0 }) * (1.0 - 0.2 * draw(5.0)) * (1.0 - 0.35 * draw(0.4))
     }
 
     /// The wall time that the slowest worker or machine needs for this work.
