@@ -19,6 +19,8 @@ pub struct Knobs {
     pub sort: f64,
     pub life: f64,
     pub fixed: f64,
+    pub wary: f64,
+    pub bear: f64,
     pub order: f64,
 }
 
@@ -28,10 +30,12 @@ pub static KNOBS: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| Knobs
     most_links: number("LINKS", 8.0) as usize,
     reach: number("REACH", 0.75),
     loan_ms: number("LOAN_MS", 30.0),
-    belief: number("BELIEF", 0.35),
+    belief: number("BELIEF", 0.45),
     sort: number("SORT", 1.0),
     life: number("LIFE", 3.0),
     order: number("ORDER", -1.0),
+    wary: number("WARY", 1.0),
+    bear: number("BEAR", 0.15),
     fixed: number("FIXED", 0.4),
 });
 

@@ -127,7 +127,10 @@ impl Speeds {
             let passing = (1.0 - crate::trial::KNOBS.belief) * surprise.clamp(-least_change, least_change);
             lasting * unit * (surprise - passing).exp()
         };
-        recent.iter().zip(lasting).map(expected).collect()
+        let expected = Vec::from_iter(recent.iter().zip(lasting).map(expected));
+        let usual = median(expected.iter().zip(&self.0).map(|(it, known)| it / known.cores).collect()).unwrap_or(1.0);
+        let wary = |(it, known): (&f64, &Known)| it * (it / known.cores / usual / 0.85).min(1.0).powf(crate::trial::KNOBS.wary - 1.0);
+        expected.iter().zip(&self.0).map(wary).collect()
     }
 
     /// How far each capacity is from what was known, in logarithms, and how far is a change.

@@ -171,7 +171,8 @@ impl GridPlanner {
             self.surprise =
                 ((outlook.period_ns - tick_ns * outlook.ticks) * self.surprise / stall_ns).max(1.0);
         }
-        let bearing = bearing(draft.capacity.busiest);
+        let bearings = [KNOBS.bear, 0.0].map(|borne| bearing(draft.capacity.busiest + borne));
+        let bearing = bearings[0];
         if bearing == 0.0 || !draft.ideal_time().is_normal() {
             return None;
         }
@@ -185,13 +186,14 @@ impl GridPlanner {
             let moved = owners.iter().zip(&draft.owners).filter(|(to, from)| to != from).count();
             let stall_ns =
                 least_stall_ns + settling_ns * moved as f64 / owners.len() as f64 + after.longest_moving_ns();
-            Candidate { owners, gain: (-change.exp_m1() - doubt) * bearing, stall_ns: self.surprise * stall_ns }
+            Candidate { owners, gain: -change.exp_m1() - doubt, stall_ns: self.surprise * stall_ns }
         };
         let lives_ns = [KNOBS.life * 1e9, LIFE_FOR_AGE * self.age_ns].map(|it| it.min(outlook.left_ns));
         let instalment = self.surprise * outlook.period_ns / lives_ns[0].max(outlook.period_ns);
         let lent = loans::arrange(&self.cells, Reckoning::new(draft, &draft.owners, instalment));
         let lent = (lent != draft.owners).then(|| judge(lent, KNOBS.loan_ms * 1e6, 0.0));
         let of_loans = lent.as_ref().map_or(0.0, |it| it.gain);
+        let lent = lent.map(|it| Candidate { gain: it.gain * bearings[0], ..it });
         crate::trial::trace(|| format!("G {bearing:.2} {:.3} {:.3} {:?}", outlook.error, before[1], lent.as_ref().map(|it| (it.gain as f32, it.stall_ns as u64 / 1000000))));
         let is_due = |it: &Candidate, forgone_ns: &mut f64, since_ns: f64, lasts_ns: f64| {
             *forgone_ns = (*forgone_ns + it.gain * since_ns).max(0.0);
@@ -205,7 +207,7 @@ impl GridPlanner {
             let sorted = self.sorted(draft).map(|it| judge(it, SORTING_NS, PASSING_GAIN.min(outlook.error)));
             crate::trial::trace(|| format!("S {:?}", sorted.as_ref().map(|it| (it.gain as f32, it.stall_ns as u64 / 1000000))));
             // It is credited only with what loans could not gain.
-            let sorted = sorted.map(|it| Candidate { gain: it.gain - of_loans.max(0.0), ..it });
+            let sorted = sorted.map(|it| Candidate { gain: (it.gain - of_loans.max(0.0)) * bearings[1], ..it });
             if let Some(it) = sorted.filter(|it| is_due(it, &mut self.forgone_ns[1], since_ns, lives_ns[1])) {
                 self.cells = Arc::new(loans::cells(draft.graph, &it.owners));
                 (self.forgone_ns, self.age_ns) = ([0.0; 2], 0.0);
