@@ -185,7 +185,8 @@ impl Balancer {
                     left_ns,
                     error: ERROR_FOR_NOISE * machine_noise,
                 };
-                planner.plan(&before, &draft, outlook).unwrap_or(owners)
+                let plan = planner.plan(&before, &draft, outlook);
+                plan.inspect(|_| self.speeds.accept_changes(&recent)).unwrap_or(owners)
             }
             Planner::Diffusion(links) => {
                 let worker_noise = self.worker_noise.observe(&before.worker_times(), &draft.worker_times());

@@ -18,6 +18,8 @@ const GREATEST_DIFFERENCE: f64 = 8.0;
 /// A machine has changed if it is this far from its usual capacity, in logarithms, and this many times as far as most are.
 const LEAST_CHANGE: f64 = 0.25;
 const CHANGE_FOR_NOISE: f64 = 4.0;
+/// On 100 virtual machines, lesser changes had mostly passed within two seconds.
+const GREAT_FOR_LEAST_CHANGE: f64 = 1.5;
 /// In logarithms too.
 const HOPE_FOR_A_SPARE: f64 = 0.04;
 /// A spare falls below this part of the usual speed when other programs leave it no idle time.
@@ -131,6 +133,16 @@ impl Speeds {
         let usual = median(expected.iter().zip(&self.0).map(|(it, known)| it / known.cores).collect()).unwrap_or(1.0);
         let wary = |(it, known): (&f64, &Known)| it * (it / known.cores / usual / 0.85).min(1.0).powf(crate::trial::KNOBS.wary - 1.0);
         expected.iter().zip(&self.0).map(wary).collect()
+    }
+
+    /// Forgets the past of the machines that have changed greatly, once that has lasted long enough to act on.
+    pub fn accept_changes(&mut self, recent: &[f64]) {
+        let (usual, (surprises, least_change)) = (self.usual(), self.surprises(recent));
+        for (it, surprise) in self.0.iter_mut().zip(surprises) {
+            if surprise.abs() > GREAT_FOR_LEAST_CHANGE * least_change {
+                (it.log, it.seconds) = (near(usual, it.log + surprise), SECONDS_OF_A_CHANGE);
+            }
+        }
     }
 
     /// How far each capacity is from what was known, in logarithms, and how far is a change.
