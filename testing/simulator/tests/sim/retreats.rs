@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_balance::Move;
 use tidewarp_checkpoint::Settings;
 use tidewarp_kernel::{Catalog, Simulation};
 use tidewarp_messages::{Pace, Poll, Report};
@@ -70,6 +71,8 @@ struct Driven {
     round: u64,
     step: Time,
     slices: u32,
+    /// For the next poll.
+    moves: Vec<Move>,
 }
 
 impl Driven {
@@ -95,6 +98,7 @@ impl Driven {
             round: 0,
             step: STEP,
             slices: 0,
+            moves: Vec::new(),
         }
     }
 
@@ -105,7 +109,7 @@ impl Driven {
             round: self.round,
             gvt,
             cut: None,
-            moves: Vec::new(),
+            moves: std::mem::take(&mut self.moves),
             measure: false,
             was_tick_clear: false,
             stop: None,
@@ -187,4 +191,17 @@ fn the_pace_answers_for_no_retreat() {
     let report = overdrawn().round(50, WINDOW);
     assert!(report.counters.events_undone > 1000);
     assert_eq!(report.excused, report.counters.events_undone);
+}
+
+/// In a large model every worker has as much history as it is comfortable with, and undoing that stalled the run for seconds.
+#[test]
+fn a_light_tile_comes_or_goes_with_no_retreat() {
+    for shift in [Move { tile: IDLER, to: LISTENER }, Move { tile: LISTENER, to: 0 }] {
+        let mut driven = Driven::new(0);
+        driven.round(0, 99 * WINDOW);
+        assert!((10 * WINDOW..99 * WINDOW).contains(&driven.worker.position()), "memory holds it");
+        driven.moves = vec![shift];
+        let counters = driven.round(0, 99 * WINDOW).counters;
+        assert_eq!((counters.retreats, counters.events_undone), (0, 0), "{shift:?}");
+    }
 }

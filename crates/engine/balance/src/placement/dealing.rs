@@ -58,16 +58,22 @@ pub fn deal(
     if is_first {
         return fresh();
     }
-    // A grid that is whole stays as it is, and its spares stay empty.
-    let whole = Option::<Vec<_>>::from_iter(previous.iter().copied());
-    let kept = whole.filter(|owners| planner.recognise(&graph, &topology, owners).is_some());
-    let (kept, fresh) = (kept.unwrap_or_else(|| inherit(map, &counts, settings, previous)), fresh());
     let fixed = FIXED_COST * work.iter().sum::<f64>() / capacities.len() as f64;
     // A lost machine's neighbours would be the slowest in every step, so here only the slowest counts.
-    let time = |owners| {
+    let time = |owners: &[WorkerId]| {
         let loads = topology.by_machine(&topology.by_worker(owners, &work)).into_iter().zip(&capacities);
         loads.filter(|&(load, _)| load > 0.0).map(|(load, it)| (fixed + load) / it).fold(0.0, f64::max)
     };
+    let kept = match Option::<Vec<_>>::from_iter(previous.iter().copied()) {
+        // A grid that is whole stays as it is, and its spares stay empty.
+        Some(whole) if planner.recognise(&graph, &topology, &whole).is_some() => whole,
+        // One with loans is not recognised, and its spares would be given tiles for which they may be too slow.
+        whole => {
+            let mended = inherit(map, &counts, settings, previous);
+            whole.filter(|it| time(it) * (1.0 + TOLERANCE) < time(&mended)).unwrap_or(mended)
+        }
+    };
+    let fresh = fresh();
     if (time(&kept) / time(&fresh) - 1.0) * left.as_secs_f64() > FETCHING.as_secs_f64() {
         fresh
     } else {

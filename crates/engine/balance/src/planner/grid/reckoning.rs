@@ -226,3 +226,43 @@ impl<'a> Reckoning<'a> {
         &mut self.machines[machine]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_model::TileGeometry;
+    use tidewarp_model::hash::mix;
+
+    use super::*;
+    use crate::measure::capacity::{Capacity, FIXED_COST};
+    use crate::placement::graph::TileGraph;
+    use crate::placement::topology::Topology;
+    use crate::planner::draft::Limits;
+    use crate::planner::links::Links;
+
+    #[test]
+    fn what_is_kept_up_to_date_is_what_would_be_counted_afresh() {
+        let positions = (0..64).map(|tile| [(tile % 8) as f32, (tile / 8) as f32]).collect();
+        let map = TileGeometry { sizes: vec![1; 64], positions: Some(positions), borders: Vec::new() };
+        let (graph, topology) = (TileGraph::new(&map), Topology::new(&[2; 12]));
+        let capacity = Capacity { fixed_cost: FIXED_COST, ..Capacity::of_workers(&topology, &[1.0; 24]) };
+        for seed in 0..50 {
+            let draw = |name: u64, end: u64| mix(seed << 32 | name) % end;
+            let (bytes, demand): (Vec<_>, Vec<_>) = (0..64).map(|it| (draw(it, 9), draw(it, 1 << 20) as f64)).unzip();
+            let owners = (64..128).map(|it| draw(it, 24) as WorkerId).collect();
+            let limits = Limits { bytes: &bytes, ..Limits::none(&topology) };
+            let draft = Draft::new(&graph, &topology, owners, &demand, &capacity, limits);
+            let mut kept = Reckoning::new(&draft, &draft.owners, 0.5);
+            for step in 200..300 {
+                kept.give(draw(step, 64) as usize, draw(step + 100, 24) as WorkerId);
+                assert!((kept.cost() - Reckoning::new(&draft, &kept.owners, 0.5).cost()).abs() < 1e-9);
+            }
+            let links = Links::between(&graph, &topology, &kept.owners);
+            for machine in 0..12 {
+                let mut counted = Vec::from_iter(kept.links(machine));
+                counted.sort_unstable();
+                assert_eq!(counted, links.of(machine), "seed {seed}");
+            }
+            assert!(topology.by_worker(&kept.owners, &bytes).into_iter().eq((0..24).map(|it| kept.bytes_on(it))));
+        }
+    }
+}
