@@ -8,6 +8,7 @@ use tidewarp_settings::Settings;
 use crate::measure::capacity::{Capacity, CapacityMeter, SpeedTest};
 use crate::measure::demand::DemandMeter;
 use crate::measure::noise::Noise;
+use crate::measure::scale::Scale;
 use crate::measure::speeds::Speeds;
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
@@ -41,6 +42,7 @@ const IDLENESS_BORNE: f64 = 0.15;
 #[derive(Clone)]
 pub struct Balancer {
     settings: Settings,
+    scale: Scale,
     graph: Arc<TileGraph>,
     topology: Topology,
     demand: DemandMeter,
@@ -85,17 +87,20 @@ impl Balancer {
         let (graph, topology) = (TileGraph::new(map), Topology::of(hosts));
         let speed_test = if graph.has_map() { SpeedTest::Events } else { SpeedTest::TimedLoop };
         let diffusion = || Planner::Diffusion(Links::allowed(&graph, &topology, owners));
+        let grid = GridPlanner::new(&graph, &topology, settings.cell);
+        let scale = grid.as_ref().map_or(Scale::USUAL, |it| it.scale);
         Self {
             settings: settings.clone(),
+            scale,
             demand: DemandMeter::new(graph.tiles(), settings.balancer),
-            capacity: CapacityMeter::new(&topology, speed_test),
+            capacity: CapacityMeter::new(&topology, speed_test, scale.fixed_cost()),
             speeds: Speeds::new(hosts),
             bytes: vec![0; graph.tiles()],
             period: Period::new(&topology),
             last_estimates: None,
             machine_noise: Noise::default(),
             worker_noise: Noise::default(),
-            planner: GridPlanner::new(&graph, &topology, settings.cell)
+            planner: grid
                 .map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, owners))),
             graph: Arc::new(graph),
             topology,
@@ -149,7 +154,7 @@ impl Balancer {
             self.period.virtual_span += load.virtual_span as f64 / loads.len() as f64;
             self.period.wall_ns += load.host.wall_ns as f64 / loads.len() as f64;
         }
-        let enough = PERIOD_NS * self.capacity.cores_each(&self.topology);
+        let enough = PERIOD_NS * self.scale.period() * self.capacity.cores_each(&self.topology);
         self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns >= enough)
     }
 

@@ -25,18 +25,18 @@ pub struct Knobs {
 }
 
 pub static KNOBS: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| Knobs {
-    spending: number("SPENDING", 1.0),
+    spending: number("SPENDING", 0.5),
     power: number("POWER", 16.0),
-    most_links: number("LINKS", 8.0) as usize,
+    most_links: number("LINKS", 11.0) as usize,
     reach: number("REACH", 0.75),
     loan_ms: number("LOAN_MS", 30.0),
     belief: number("BELIEF", 0.45),
     sort: number("SORT", 1.0),
-    life: number("LIFE", 3.0),
+    life: number("LIFE", 8.0),
     order: number("ORDER", -1.0),
-    wary: number("WARY", 1.0),
+    wary: number("WARY", 1.15),
     bear: number("BEAR", 0.15),
-    fixed: number("FIXED", 0.4),
+    fixed: number("FIXED", 0.1),
 });
 
 pub fn trace(line: impl FnOnce() -> String) {

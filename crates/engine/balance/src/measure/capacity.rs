@@ -6,6 +6,7 @@
 use crate::measure::TIMING_MEMORY;
 use crate::measure::median::{Recent, median};
 use crate::measure::ratio::Ratio;
+use crate::measure::scale::{FIXED_COST};
 use crate::placement::topology::Topology;
 use crate::{HostSample, WorkerLoad};
 
@@ -22,9 +23,6 @@ const SATURATION: f64 = 0.85;
 /// A tile whose events take this many times as long as its machine's median tile's has dearer ones, such as searches for a
 /// way round a jam. It says nothing of the machine's speed.
 const DEAR_FOR_USUAL: f64 = 2.0;
-
-/// What a machine spends on frames, packets and polls whatever it holds, over the mean machine's demand.
-pub const FIXED_COST: f64 = 0.4;
 
 /// Capacities, in cores of the usual speed.
 pub struct Capacity {
@@ -70,6 +68,7 @@ pub enum SpeedTest {
 #[derive(Clone)]
 pub struct CapacityMeter {
     speed_test: SpeedTest,
+    fixed_cost: f64,
     /// For each worker, the part of a core that it gets when it wants one.
     shares: Vec<Recent>,
     machines: Vec<Machine>,
@@ -89,9 +88,10 @@ struct Machine {
 }
 
 impl CapacityMeter {
-    pub fn new(topology: &Topology, speed_test: SpeedTest) -> Self {
+    pub fn new(topology: &Topology, speed_test: SpeedTest, fixed_cost: f64) -> Self {
         Self {
             speed_test,
+            fixed_cost,
             shares: vec![Recent::default(); topology.workers()],
             machines: vec![Machine::default(); topology.machines.len()],
         }
@@ -112,7 +112,10 @@ impl CapacityMeter {
             loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.committed_events as f64).sum::<f64>();
         let executed_ns =
             loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.executed_ns as f64).sum::<f64>();
-        let fixed_ns = crate::trial::KNOBS.fixed * executed_ns / self.machines.len() as f64;
+        // Most of the fixed cost is the system's and the agent's. To credit workers with more than they spent would flatter a machine
+        // that has few tiles, and so win it back some that it cannot bear.
+        let besides_ns = loads.iter().map(|load| load.host.cpu_ns as f64).sum::<f64>() - executed_ns;
+        let fixed_ns = besides_ns.clamp(crate::trial::KNOBS.fixed * executed_ns, FIXED_COST * executed_ns) / self.machines.len() as f64;
         let note = |((machine, loads), speed): ((&mut Machine, &[WorkerLoad]), Option<f64>)| {
             let speed = speed.map_or(machine.speed(), |speed| speed / usual_speed);
             machine.speed.add(speed * weight, weight);
@@ -133,7 +136,7 @@ impl CapacityMeter {
         let mut capacity = Capacity {
             workers: Vec::new(),
             machines: Vec::new(),
-            fixed_cost: crate::trial::KNOBS.fixed,
+            fixed_cost: self.fixed_cost,
             is_saturated: Vec::new(),
             busiest: self.machines.iter().filter_map(|it| it.load.value()).reduce(f64::max).unwrap_or(1.0),
         };

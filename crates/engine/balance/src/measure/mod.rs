@@ -6,6 +6,7 @@ pub mod load;
 pub mod median;
 pub mod noise;
 mod ratio;
+pub mod scale;
 pub mod sharing;
 pub mod speeds;
 

@@ -9,7 +9,6 @@ use super::graph::TileGraph;
 use super::topology::Topology;
 use super::{TOLERANCE, even_out, inherit, place};
 use crate::Host;
-use crate::measure::capacity::FIXED_COST;
 use crate::measure::speeds::Speeds;
 use crate::planner::grid::GridPlanner;
 
@@ -58,7 +57,7 @@ pub fn deal(
     if is_first {
         return fresh();
     }
-    let fixed = FIXED_COST * work.iter().sum::<f64>() / capacities.len() as f64;
+    let fixed = planner.scale.fixed_cost() * work.iter().sum::<f64>() / capacities.len() as f64;
     // A lost machine's neighbours would be the slowest in every step, so here only the slowest counts.
     let time = |owners: &[WorkerId]| {
         let loads = topology.by_machine(&topology.by_worker(owners, &work)).into_iter().zip(&capacities);

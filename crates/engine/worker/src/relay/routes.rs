@@ -7,8 +7,8 @@
 
 use super::Rank;
 
-/// The balancer gives a machine up to eight neighbours, and it sends to a few more while tiles move.
-const MOST_DIRECT_LINKS: usize = 12;
+/// The balancer gives a machine up to eleven neighbours, and it sends to a few more while tiles move.
+const MOST_DIRECT_LINKS: usize = 14;
 /// A machine counts as being sent to for this many batches after the last frame for it.
 const RECENT_BATCHES: u64 = 16;
 /// On fewer machines the second hop would cost more than it saves.

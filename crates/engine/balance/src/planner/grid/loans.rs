@@ -9,6 +9,7 @@ use tidewarp_model::WorkerId;
 
 use super::reckoning::Reckoning;
 use super::weight_of;
+use crate::measure::median::median;
 use crate::placement::graph::TileGraph;
 use crate::planner::draft::Draft;
 use crate::trial::KNOBS;
@@ -22,6 +23,8 @@ const MOST_REFUSALS: usize = 8;
 /// The part of the run's time that a loan must save.
 const LEAST_SAVING: f64 = 0.0005;
 
+/// As a part of the median. A slower machine loses its cores in bursts, which hold up its neighbours however little it has to do.
+const LEAST_CAPACITY_OF_A_TAKER: f64 = 0.7;
 /// As a part of the mean machine's demand.
 const HEAVIEST_CELL: f64 = 0.15;
 
@@ -96,6 +99,7 @@ struct Search<'a> {
     cells: &'a [Piece<'a>],
     /// Each machine's cells.
     holdings: Vec<BTreeSet<usize>>,
+    may_borrow: Vec<bool>,
     reckoning: Reckoning<'a>,
 }
 
@@ -103,7 +107,9 @@ impl<'a> Search<'a> {
     fn new(cells: &'a [Piece], reckoning: Reckoning<'a>) -> Self {
         let mut holdings = vec![BTreeSet::new(); reckoning.draft.topology.machines.len()];
         (0..cells.len()).for_each(|cell| _ = holdings[reckoning.machine_of(cells[cell].tiles[0])].insert(cell));
-        Self { cells, holdings, reckoning }
+        let capacities = &reckoning.draft.capacity.machines;
+        let least = LEAST_CAPACITY_OF_A_TAKER * median(capacities.clone()).unwrap_or(0.0);
+        Self { cells, holdings, may_borrow: capacities.iter().map(|&it| it >= least).collect(), reckoning }
     }
 
     fn owner(&self, cell: usize) -> WorkerId {
@@ -187,7 +193,7 @@ impl<'a> Search<'a> {
             let may = links == 0 || (has_room(taker, links) && new().all(|&other| has_room(other, 1)));
             (may && demand > 0.0 && cost < -LEAST_SAVING).then_some((cost, taker))
         };
-        let mut takers = Vec::from_iter((0..times.len()).filter(|&it| it != giver).filter_map(estimate));
+        let mut takers = Vec::from_iter((0..times.len()).filter(|&it| it != giver && self.may_borrow[it]).filter_map(estimate));
         takers.sort_by(|one, other| one.0.total_cmp(&other.0));
         takers.into_iter().take(TAKERS_TRIED).map(|(_, taker)| taker).collect()
     }

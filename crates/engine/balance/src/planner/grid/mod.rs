@@ -19,7 +19,7 @@ use tidewarp_model::WorkerId;
 
 use super::draft::Draft;
 use crate::trial::KNOBS;
-use crate::measure::capacity::FIXED_COST;
+use crate::measure::scale::Scale;
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 use crate::placement::torus::Torus;
@@ -35,10 +35,6 @@ const BUSY_SHARES: [f64; 2] = [0.55, 0.85];
 const SORTING_INTERVAL_NS_PER_TILE: f64 = 25e3;
 /// What a new grid stalls the run for in any case.
 const SORTING_NS: f64 = 100e6;
-/// What moving every tile costs besides its bytes: new links, fresh pages, and a run that must regain its pace.
-const LEAST_SETTLING_NS: f64 = 450e6;
-/// For each LP of a machine.
-const SETTLING_NS_PER_LP: f64 = 22e3;
 /// Whatever calls for a plan may pass. So what the want of it has cost, and will in this much more time, must repay it.
 const NEAR_FUTURE_NS: f64 = 1.2e9;
 /// A move stalls a run about this many times as long if tiles must fetch their inputs, such as a study's plans.
@@ -51,6 +47,7 @@ const LEAST_SAVING_OF_A_WALL: f64 = 0.005;
 
 #[derive(Clone)]
 pub struct GridPlanner {
+    pub scale: Scale,
     workers_each: usize,
     /// The side of a cell, in tiles, where machines are equal.
     cell: f64,
@@ -102,6 +99,7 @@ impl GridPlanner {
         let workers_each = topology.workers_each().filter(|_| graph.knowledge == Knowledge::Lattice)?;
         let (cell, zones) = (Torus::cell_side(graph, topology, cell).into(), topology.zones.clone());
         let planner = Self {
+            scale: Scale::of(graph, topology),
             workers_each,
             cell,
             zones,
@@ -126,8 +124,8 @@ impl GridPlanner {
         capacities: &[f64],
     ) -> Option<Vec<WorkerId>> {
         let share = 1.0 / capacities.len() as f64;
-        let (grid, time) = sorting::best(self, graph, work, capacities, FIXED_COST * share)?;
-        let weights = capacities.iter().map(|capacity| weight_of((1.0 + FIXED_COST) * share / capacity));
+        let (grid, time) = sorting::best(self, graph, work, capacities, self.scale.fixed_cost() * share)?;
+        let weights = capacities.iter().map(|capacity| weight_of((1.0 + self.scale.fixed_cost()) * share / capacity));
         let gain = 1.0 - time / step_time(weights.sum(), capacities.len());
         (gain > LEAST_GAIN_OF_A_DEAL).then(|| grid.owners(graph, topology, self.workers_each))
     }
@@ -141,7 +139,7 @@ impl GridPlanner {
         capacities: &[f64],
     ) -> Option<Vec<WorkerId>> {
         let (mut grid, _) =
-            sorting::best(self, graph, work, capacities, FIXED_COST / capacities.len() as f64)?;
+            sorting::best(self, graph, work, capacities, self.scale.fixed_cost() / capacities.len() as f64)?;
         let loads =
             topology.by_machine(&topology.by_worker(&grid.owners(graph, topology, self.workers_each), work));
         let by_place = Vec::from_iter(grid.machines.iter().map(|&machine| loads[machine]));
@@ -176,8 +174,7 @@ impl GridPlanner {
         if bearing == 0.0 || !draft.ideal_time().is_normal() {
             return None;
         }
-        let lps_each = draft.graph.sizes.iter().sum::<f64>() / self.zones.len() as f64;
-        let settling_ns = LEAST_SETTLING_NS.max(SETTLING_NS_PER_LP * lps_each);
+        let settling_ns = self.scale.settling_ns();
         let cost = |draft, owners: &[WorkerId]| Reckoning::new(draft, owners, 0.0).cost();
         let before = LazyCell::new(|| [earlier, draft].map(|it| cost(it, &draft.owners)));
         let judge = |owners: Vec<WorkerId>, least_stall_ns: f64, doubt: f64| {

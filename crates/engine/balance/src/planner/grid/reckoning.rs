@@ -233,7 +233,8 @@ mod tests {
     use tidewarp_model::hash::mix;
 
     use super::*;
-    use crate::measure::capacity::{Capacity, FIXED_COST};
+    use crate::measure::capacity::Capacity;
+    use crate::measure::scale::FIXED_COST;
     use crate::placement::graph::TileGraph;
     use crate::placement::topology::Topology;
     use crate::planner::draft::Limits;
