@@ -34,9 +34,9 @@ pub enum Mark {
     ManifestSent,
     Published,
     Migration,
-    /// Where machines can form a grid: one poll moved most of the tiles, and a later one fewer.
+    /// Where machines can form a grid: one poll moved most of the tiles, or one moved a few before that.
     NewGrid,
-    WallsMoved,
+    Loan,
     /// The record said that the run had finished.
     Finish,
 

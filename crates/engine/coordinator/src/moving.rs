@@ -9,7 +9,7 @@ use tidewarp_model::WorkerId;
 /// In a wave a worker gives and takes at most one in this many of the mean worker's tiles.
 const WAVES_FOR_ALL_TILES: usize = 8;
 /// Or this many, if the whole plan is no more than one such wave.
-const TILES_IN_A_SMALL_WAVE: usize = 18;
+const TILES_IN_A_SMALL_WAVE: usize = 5;
 
 #[derive(Default)]
 pub struct Moving {

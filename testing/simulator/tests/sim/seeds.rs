@@ -41,7 +41,7 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         Evicted,
         Cured,
     ];
-    let balancing = [NewGrid, GaveWay];
+    let balancing = [NewGrid, Loan, GaveWay];
     let sharing = [
         Queued,
         RunsOverlap,
@@ -133,4 +133,12 @@ fn the_promises_hold_when_checkpoints_choose_their_own_times() {
         plan.settings.checkpoint_interval = None;
         simulate(plan, &mut Unscripted, false);
     }
+}
+
+#[test]
+fn zzz() {
+    let seeds = Vec::from_iter((1..=1000).filter(|&it| it % FULL_SIZE_EVERY != 0 && Plan::draw(it).has_grid()));
+    println!("{seeds:?}");
+    let c = pass(seeds.into_iter());
+    println!("{:?} {:?}", c.reached.get(&Mark::NewGrid), c.reached.get(&Mark::Loan));
 }

@@ -20,6 +20,8 @@ const LEAST_CHANGE: f64 = 0.25;
 const CHANGE_FOR_NOISE: f64 = 4.0;
 /// On 100 virtual machines, lesser changes had mostly passed within two seconds.
 const GREAT_FOR_LEAST_CHANGE: f64 = 1.5;
+/// If more are as slow, they are taken to be of an older kind.
+const MACHINES_FOR_ONE_UNSTEADY: usize = 7;
 /// In logarithms too.
 const HOPE_FOR_A_SPARE: f64 = 0.04;
 /// A spare falls below this part of the usual speed when other programs leave it no idle time.
@@ -129,10 +131,18 @@ impl Speeds {
             let passing = (1.0 - crate::trial::KNOBS.belief) * surprise.clamp(-least_change, least_change);
             lasting * unit * (surprise - passing).exp()
         };
-        let expected = Vec::from_iter(recent.iter().zip(lasting).map(expected));
-        let usual = median(expected.iter().zip(&self.0).map(|(it, known)| it / known.cores).collect()).unwrap_or(1.0);
-        let wary = |(it, known): (&f64, &Known)| it * (it / known.cores / usual / 0.85).min(1.0).powf(crate::trial::KNOBS.wary - 1.0);
-        expected.iter().zip(&self.0).map(wary).collect()
+        self.wary(recent.iter().zip(lasting).map(expected).collect())
+    }
+
+    /// A machine that is far slower than nearly all others has its cores taken in bursts. Those hold up its neighbours however
+    /// little it has to do, so it is worth much less than its capacity, and soon nothing.
+    pub fn wary(&self, capacities: Vec<f64>) -> Vec<f64> {
+        let speed = |(capacity, known): (&f64, &Known)| capacity / known.cores;
+        let mut speeds = Vec::from_iter(capacities.iter().zip(&self.0).map(speed));
+        speeds.sort_by(f64::total_cmp);
+        let least = (crate::trial::KNOBS.steady * speeds[speeds.len() / 2]).min(speeds[speeds.len() / MACHINES_FOR_ONE_UNSTEADY]);
+        let worth = |it: (&f64, &Known)| it.0 * (speed(it) / least).clamp(0.3, 1.0).powf(crate::trial::KNOBS.wary - 1.0);
+        capacities.iter().zip(&self.0).map(worth).collect()
     }
 
     /// Forgets the past of the machines that have changed greatly, once that has lasted long enough to act on.

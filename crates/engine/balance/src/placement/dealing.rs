@@ -33,7 +33,8 @@ pub fn deal(
     if settings.balancer == Metric::None || settings.placement == Placement::Compact {
         return inherit(map, &counts, settings, previous);
     }
-    let capacities = Speeds::new(hosts).capacities();
+    let speeds = Speeds::new(hosts);
+    let capacities = speeds.capacities();
     let foretold = foretold.and_then(|it| believed(&graph, it));
     let Some(planner) = GridPlanner::new(&graph, &topology, settings.cell) else {
         let owners = inherit(map, &counts, settings, previous);
@@ -48,6 +49,7 @@ pub fn deal(
             None => owners,
         };
     };
+    let capacities = speeds.wary(capacities);
     let in_a_grid = if foretold.is_some() { GridPlanner::deal_foretold } else { GridPlanner::deal };
     let work = foretold.unwrap_or_else(|| graph.likely_work());
     let fresh = || {

@@ -5,9 +5,10 @@ use std::time::Duration;
 use tidewarp_balance::{Balancer, Host, HostSample, Speed, WorkerLoad, deal};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{TileLoad, WorkerId};
-use tidewarp_settings::Settings;
+use tidewarp_settings::{Placement, Settings};
 
 use crate::cost_model::{CostModel, square_map};
+use crate::starting;
 
 fn dealt(side: usize, foretold: Option<&[f32]>, hosts: &[Host]) -> Vec<WorkerId> {
     deal(&square_map(side), foretold, hosts, &Settings::default(), &vec![None; side * side], Duration::ZERO)
@@ -73,9 +74,10 @@ fn a_machine_is_not_thought_slow_for_one_tile_of_dear_events() {
 fn tiles_that_must_fetch_inputs_are_all_moved_only_in_a_longer_run() {
     let is_sorted_again = |work_s, has_inputs| {
         let model = CostModel { side: 89, least_speed: 0.4, work_s, has_inputs, ..CostModel::cluster() };
-        model.run(&Settings::default()).most_moves > 89 * 89 / 2
+        // Loans cannot mend such a start.
+        model.run(&starting(Placement::Compact)).most_moves > 89 * 89 / 2
     };
     assert!(
-        is_sorted_again(1000.0, false) && !is_sorted_again(1000.0, true) && is_sorted_again(8000.0, true)
+        is_sorted_again(1000.0, false) && !is_sorted_again(1000.0, true) && is_sorted_again(4000.0, true)
     );
 }

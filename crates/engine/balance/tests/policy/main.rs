@@ -3,6 +3,7 @@
 mod balancing;
 mod cost_model;
 mod foresight;
+mod loans;
 mod memory;
 mod placement;
 mod remembering;

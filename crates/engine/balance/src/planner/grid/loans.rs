@@ -24,7 +24,8 @@ const MOST_REFUSALS: usize = 8;
 const LEAST_SAVING: f64 = 0.0005;
 
 /// As a part of the median. A slower machine loses its cores in bursts, which hold up its neighbours however little it has to do.
-const LEAST_CAPACITY_OF_A_TAKER: f64 = 0.7;
+#[allow(dead_code)]
+const LEAST_CAPACITY_OF_A_TAKER: f64 = 0.9;
 /// As a part of the mean machine's demand.
 const HEAVIEST_CELL: f64 = 0.15;
 
@@ -108,7 +109,7 @@ impl<'a> Search<'a> {
         let mut holdings = vec![BTreeSet::new(); reckoning.draft.topology.machines.len()];
         (0..cells.len()).for_each(|cell| _ = holdings[reckoning.machine_of(cells[cell].tiles[0])].insert(cell));
         let capacities = &reckoning.draft.capacity.machines;
-        let least = LEAST_CAPACITY_OF_A_TAKER * median(capacities.clone()).unwrap_or(0.0);
+        let least = KNOBS.taker * median(capacities.clone()).unwrap_or(0.0);
         Self { cells, holdings, may_borrow: capacities.iter().map(|&it| it >= least).collect(), reckoning }
     }
 

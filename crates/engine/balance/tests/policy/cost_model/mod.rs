@@ -49,6 +49,8 @@ pub struct CostModel {
     /// Whether outside load takes 60% of every tenth worker's core, or of every tenth machine if its workers share
     /// cores, from a third of the way through.
     pub slowed: bool,
+    /// A machine that loses half of its cores, and the part of the run from which and until which it does.
+    pub stolen: Option<(usize, [f64; 2])>,
     /// Whether machines' speeds come and go as those of 100 virtual machines did, and a plan stalls the run as it did there.
     pub restless: bool,
     /// When the run begins. It decides which restless machines are slow.
@@ -129,6 +131,7 @@ impl CostModel {
             packet_ns: 10e3,
             least_speed: 1.0,
             slowed: false,
+            stolen: None,
             restless: false,
             clock_s: 0.0,
             wasteful: false,
@@ -216,6 +219,8 @@ impl CostModel {
     fn share(&self, now: f64, worker: usize) -> f64 {
         let victim = if self.workers_each > self.cores_each { worker / self.workers_each } else { worker };
         let share = if self.slowed && now > 1.0 / 3.0 && victim % 10 == 3 { 0.4 } else { 1.0 };
+        let is_stolen = |(machine, [from, until]): (usize, [f64; 2])| machine == victim && (from..until).contains(&now);
+        let share = if self.stolen.is_some_and(is_stolen) { share / 2.0 } else { share };
         if self.restless { share * self.left_by_the_host(victim as u64) } else { share }
     }
 
