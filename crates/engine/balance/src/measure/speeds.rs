@@ -69,8 +69,8 @@ struct Known {
     cores: f64,
     log: f64,
     seconds: f64,
-    /// Whether its capacity in this epoch shows what it could do.
-    is_telling: bool,
+    /// In this epoch. Its idle time then shows what it could do.
+    was_crowded_out: bool,
 }
 
 impl Speeds {
@@ -79,7 +79,7 @@ impl Speeds {
         let log = |host: &Host| host.speed.is_known().then(|| f64::from(host.speed.of_a_core).ln());
         let usual = median(hosts.clone().filter_map(log).collect()).unwrap_or(0.0);
         let known = |host: &Host| Known {
-            is_telling: false,
+            was_crowded_out: false,
             cores: host.cores.clamp(1, host.workers).into(),
             log: log(host).map_or(usual, |log| near(usual, log)),
             seconds: log(host).map_or(0.0, |_| MOST_SECONDS.min(host.speed.seconds.into())),
@@ -98,13 +98,13 @@ impl Speeds {
         self.0.iter().map(|it| it.cores * believed(it).exp()).collect()
     }
 
-    /// A machine that has had no tiles shows only whether other programs take its cores, and not whether it is still slow.
+    /// A machine that has no tiles shows only whether other programs take its cores, and not whether it is still slow.
     /// So unless it was they that slowed it, it is only thought a little faster all the time, until it is tried again.
     pub fn temper(&mut self, capacities: &mut [f64], has_tiles: &[bool]) {
         let (usual, (surprises, _)) = (self.usual(), self.surprises(capacities));
         for (machine, it) in self.0.iter_mut().enumerate() {
-            it.is_telling |= has_tiles[machine] || it.log < usual + CROWDED_OUT.ln();
-            if !it.is_telling {
+            it.was_crowded_out |= it.log < usual + CROWDED_OUT.ln();
+            if !has_tiles[machine] && !it.was_crowded_out {
                 capacities[machine] *= (HOPE_FOR_A_SPARE - surprises[machine]).min(0.0).exp();
             }
         }
