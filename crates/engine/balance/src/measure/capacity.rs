@@ -28,6 +28,8 @@ const DEAR_FOR_USUAL: f64 = 2.0;
 pub struct Capacity {
     pub workers: Vec<f64>,
     pub machines: Vec<f64>,
+    /// What the machines can do just now, whatever they are thought to be worth. Moves go at that pace.
+    pub measured: Vec<f64>,
     /// The demand that a machine must meet besides its tiles', as a part of the mean machine's.
     pub fixed_cost: f64,
     /// For each machine, whether it has hardly any time to spare. One with a core for each worker always counts.
@@ -41,6 +43,7 @@ impl Capacity {
         Self {
             workers: workers.to_vec(),
             machines: topology.by_machine(workers),
+            measured: topology.by_machine(workers),
             fixed_cost: 0.0,
             is_saturated: vec![true; topology.machines.len()],
             busiest: 1.0,
@@ -136,6 +139,7 @@ impl CapacityMeter {
         let mut capacity = Capacity {
             workers: Vec::new(),
             machines: Vec::new(),
+            measured: Vec::new(),
             fixed_cost: self.fixed_cost,
             is_saturated: Vec::new(),
             busiest: self.machines.iter().filter_map(|it| it.load.value()).reduce(f64::max).unwrap_or(1.0),
@@ -162,7 +166,7 @@ impl CapacityMeter {
             let Machine { speed, efficiency, share, load, .. } = machine;
             [speed, efficiency, share, load].into_iter().for_each(|ratio| ratio.fade(TIMING_MEMORY));
         }
-        capacity
+        Capacity { measured: capacity.machines.clone(), ..capacity }
     }
 
     fn speed_of(&self, loads: &[WorkerLoad]) -> Option<f64> {

@@ -31,7 +31,8 @@ const PASSING_GAIN: f64 = 0.05;
 /// If even the busiest machine is busy for only the first share of the time, the run is waiting for messages or for
 /// corrections, and no plan would shorten it. From the second, it is waiting for work alone.
 const BUSY_SHARES: [f64; 2] = [0.55, 0.85];
-/// Working out a new grid takes about a fortieth of this, on the coordinator's machine.
+/// Plans are worked out on the coordinator's machine, which they must not slow. Each takes about a microsecond for a tile.
+const LENDING_INTERVAL_NS_PER_TILE: f64 = 4.5e3;
 const SORTING_INTERVAL_NS_PER_TILE: f64 = 25e3;
 /// What a new grid stalls the run for in any case.
 const SORTING_NS: f64 = 100e6;
@@ -56,7 +57,8 @@ pub struct GridPlanner {
     cells: Arc<Vec<Cell>>,
     /// Since the last new grid.
     age_ns: f64,
-    /// Since a new grid was last considered.
+    /// Since loans were last considered, and since a new grid was.
+    unplanned_ns: f64,
     unsorted_ns: f64,
     /// What loans would lately have saved, and what a new grid would have saved beyond that.
     forgone_ns: [f64; 2],
@@ -105,6 +107,7 @@ impl GridPlanner {
             zones,
             cells: Arc::default(),
             age_ns: f64::INFINITY,
+            unplanned_ns: 0.0,
             unsorted_ns: 0.0,
             forgone_ns: [0.0; 2],
             pending: None,
@@ -169,6 +172,11 @@ impl GridPlanner {
             self.surprise =
                 ((outlook.period_ns - tick_ns * outlook.ticks) * self.surprise / stall_ns).max(1.0);
         }
+        self.unplanned_ns += outlook.period_ns;
+        if self.unplanned_ns < LENDING_INTERVAL_NS_PER_TILE * draft.owners.len() as f64 {
+            return None;
+        }
+        let since_ns = std::mem::take(&mut self.unplanned_ns);
         let bearings = [KNOBS.bear, 0.0].map(|borne| bearing(draft.capacity.busiest + borne));
         let bearing = bearings[0];
         if bearing == 0.0 || !draft.ideal_time().is_normal() {
@@ -198,7 +206,7 @@ impl GridPlanner {
                 && draft.has_memory_for(&it.owners)
         };
 
-        self.unsorted_ns += outlook.period_ns;
+        self.unsorted_ns += since_ns;
         if self.unsorted_ns >= SORTING_INTERVAL_NS_PER_TILE * draft.owners.len() as f64 {
             let since_ns = std::mem::take(&mut self.unsorted_ns);
             let sorted = self.sorted(draft).map(|it| judge(it, SORTING_NS, PASSING_GAIN.min(outlook.error)));
@@ -212,7 +220,7 @@ impl GridPlanner {
                 return Some(it.owners);
             }
         }
-        let lent = lent.filter(|it| is_due(it, &mut self.forgone_ns[0], outlook.period_ns, outlook.left_ns))?;
+        let lent = lent.filter(|it| is_due(it, &mut self.forgone_ns[0], since_ns, outlook.left_ns))?;
         self.forgone_ns[0] = 0.0;
         Some(lent.owners)
     }

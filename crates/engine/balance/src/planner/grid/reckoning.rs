@@ -163,7 +163,7 @@ impl<'a> Reckoning<'a> {
 
     /// All machines move tiles at once, so the run waits for the one that takes longest.
     pub fn longest_moving_ns(&self) -> f64 {
-        let machines = self.machines.iter().zip(&self.draft.capacity.machines);
+        let machines = self.machines.iter().zip(&self.draft.capacity.measured);
         machines.map(|(it, capacity)| it.moving_ns / capacity).fold(0.0, f64::max)
     }
 
