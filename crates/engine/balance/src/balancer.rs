@@ -13,7 +13,7 @@ use crate::measure::speeds::Speeds;
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 use crate::planner::draft::{Draft, Limits};
-use crate::planner::grid::{GridPlanner, Outlook, bearing};
+use crate::planner::grid::{GridPlanner, IDLENESS_BORNE, Outlook, bearing};
 use crate::planner::links::Links;
 use crate::planner::{diffusion, memory, workers};
 use crate::{Host, Metric, Move, NoRoom, Placement, Speed, WorkerLoad};
@@ -35,8 +35,6 @@ const LEAST_TOLERANCE_IN_A_TORUS: f64 = 0.6;
 const MOVING_SHARE: f64 = 0.3;
 /// A smoothed estimate is out by about this many times its usual change in a period.
 const ERROR_FOR_NOISE: f64 = 2.0;
-/// Speeds can be learnt from machines that are this much idler than those which a plan could help.
-const IDLENESS_BORNE: f64 = 0.15;
 
 /// Turns load reports into moves. Make a new one whenever the workers change.
 #[derive(Clone)]
@@ -100,8 +98,7 @@ impl Balancer {
             last_estimates: None,
             machine_noise: Noise::default(),
             worker_noise: Noise::default(),
-            planner: grid
-                .map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, owners))),
+            planner: grid.map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, owners))),
             graph: Arc::new(graph),
             topology,
         }
@@ -124,8 +121,6 @@ impl Balancer {
         for tile in loads.iter().flat_map(|load| &load.tiles) {
             self.bytes[tile.tile as usize] = tile.bytes;
         }
-        crate::trial::trace_loads(&self.topology, loads, left);
-        let began = std::time::Instant::now();
         let mut planned = owners.to_vec();
         if self.settings.balancer != Metric::None && self.measure(loads) {
             planned = self.end_period(planned, left);
@@ -136,7 +131,6 @@ impl Balancer {
         memory::relieve(&mut draft, self.settings.memory)?;
 
         let changes = owners.iter().zip(&draft.owners).enumerate().filter(|(_, (from, to))| from != to);
-        crate::trial::trace(|| format!("M {} {}", changes.clone().count(), began.elapsed().as_micros()));
         Ok(changes.map(|(tile, (_, &to))| Move { tile: tile as TileId, to }).collect())
     }
 

@@ -9,7 +9,6 @@ mod balancer;
 mod measure;
 mod placement;
 mod planner;
-mod trial;
 
 pub use balancer::Balancer;
 pub use measure::load::{HostSample, WorkerLoad};

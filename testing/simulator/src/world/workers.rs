@@ -315,7 +315,10 @@ impl World<'_> {
     fn mark_plan(&mut self, poll: &Poll) {
         if poll.moves.len() > self.plan.subject.truth.spec.tiles() as usize / 2 && self.plan.has_grid() {
             self.mark(Mark::NewGrid);
-        } else if !poll.moves.is_empty() && self.plan.has_grid() && !self.story.marks.contains_key(&Mark::NewGrid) {
+        } else if !poll.moves.is_empty()
+            && self.plan.has_grid()
+            && !self.story.marks.contains_key(&Mark::NewGrid)
+        {
             self.mark(Mark::Loan);
         }
     }

@@ -137,8 +137,24 @@ fn the_promises_hold_when_checkpoints_choose_their_own_times() {
 
 #[test]
 fn zzz() {
-    let seeds = Vec::from_iter((1..=1000).filter(|&it| it % FULL_SIZE_EVERY != 0 && Plan::draw(it).has_grid()));
-    println!("{seeds:?}");
-    let c = pass(seeds.into_iter());
-    println!("{:?} {:?}", c.reached.get(&Mark::NewGrid), c.reached.get(&Mark::Loan));
+    for seed in [15, 523, 639, 708, 848, 857, 870, 998] {
+        std::thread::scope(|s| {
+            for v in 0..6 {
+                s.spawn(move || {
+                    let mut plan = Plan::draw(seed);
+                    if v % 2 == 1 {
+                        plan.settings.placement = tidewarp_balance::Placement::Compact;
+                    }
+                    plan.cluster.work_time *= [1, 4, 12][v / 2];
+                    let story = simulate(plan, &mut Unscripted, false);
+                    println!(
+                        "{seed} {v} {:?} {:?} {:?}",
+                        story.marks.get(&Mark::NewGrid),
+                        story.marks.get(&Mark::Loan),
+                        story.finished_at
+                    );
+                });
+            }
+        });
+    }
 }

@@ -6,7 +6,7 @@
 use crate::measure::TIMING_MEMORY;
 use crate::measure::median::{Recent, median};
 use crate::measure::ratio::Ratio;
-use crate::measure::scale::{FIXED_COST};
+use crate::measure::scale::{FIXED_COST, LEAST_FIXED_COST};
 use crate::placement::topology::Topology;
 use crate::{HostSample, WorkerLoad};
 
@@ -118,7 +118,8 @@ impl CapacityMeter {
         // Most of the fixed cost is the system's and the agent's. To credit workers with more than they spent would flatter a machine
         // that has few tiles, and so win it back some that it cannot bear.
         let besides_ns = loads.iter().map(|load| load.host.cpu_ns as f64).sum::<f64>() - executed_ns;
-        let fixed_ns = besides_ns.clamp(crate::trial::KNOBS.fixed * executed_ns, FIXED_COST * executed_ns) / self.machines.len() as f64;
+        let fixed_ns = besides_ns.clamp(LEAST_FIXED_COST * executed_ns, FIXED_COST * executed_ns)
+            / self.machines.len() as f64;
         let note = |((machine, loads), speed): ((&mut Machine, &[WorkerLoad]), Option<f64>)| {
             let speed = speed.map_or(machine.speed(), |speed| speed / usual_speed);
             machine.speed.add(speed * weight, weight);

@@ -20,6 +20,11 @@ const LEAST_CHANGE: f64 = 0.25;
 const CHANGE_FOR_NOISE: f64 = 4.0;
 /// On 100 virtual machines, lesser changes had mostly passed within two seconds.
 const GREAT_FOR_LEAST_CHANGE: f64 = 1.5;
+const LASTING_PART_OF_A_SURPRISE: f64 = 0.45;
+/// As a part of the median. A slower machine's capacity is multiplied by this power of its speed over that, down to a limit.
+const LEAST_STEADY_SPEED: f64 = 0.75;
+const DISCOUNT_POWER: i32 = 3;
+const MOST_DISCOUNTED: f64 = 0.3;
 /// If more are as slow, they are taken to be of an older kind.
 const MACHINES_FOR_ONE_UNSTEADY: usize = 7;
 /// In logarithms too.
@@ -128,7 +133,7 @@ impl Speeds {
         let unit = median(recent.iter().zip(&lasting).map(|(a, b)| a / b).collect()).unwrap_or(1.0);
         let expected = |(recent, lasting): (&f64, f64)| {
             let surprise = (recent / lasting / unit).max(f64::MIN_POSITIVE).ln();
-            let passing = (1.0 - crate::trial::KNOBS.belief) * surprise.clamp(-least_change, least_change);
+            let passing = (1.0 - LASTING_PART_OF_A_SURPRISE) * surprise.clamp(-least_change, least_change);
             lasting * unit * (surprise - passing).exp()
         };
         self.wary(recent.iter().zip(lasting).map(expected).collect())
@@ -140,8 +145,10 @@ impl Speeds {
         let speed = |(capacity, known): (&f64, &Known)| capacity / known.cores;
         let mut speeds = Vec::from_iter(capacities.iter().zip(&self.0).map(speed));
         speeds.sort_by(f64::total_cmp);
-        let least = (crate::trial::KNOBS.steady * speeds[speeds.len() / 2]).min(speeds[speeds.len() / MACHINES_FOR_ONE_UNSTEADY]);
-        let worth = |it: (&f64, &Known)| it.0 * (speed(it) / least).clamp(0.3, 1.0).powf(crate::trial::KNOBS.wary - 1.0);
+        let least = (LEAST_STEADY_SPEED * speeds[speeds.len() / 2])
+            .min(speeds[speeds.len() / MACHINES_FOR_ONE_UNSTEADY]);
+        let worth =
+            |it: (&f64, &Known)| it.0 * (speed(it) / least).clamp(MOST_DISCOUNTED, 1.0).powi(DISCOUNT_POWER);
         capacities.iter().zip(&self.0).map(worth).collect()
     }
 

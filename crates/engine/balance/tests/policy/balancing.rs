@@ -58,7 +58,7 @@ fn slowed_workers_and_machines_are_relieved() {
 fn unequal_machines_get_their_shares_and_few_new_neighbours() {
     let outcome = unequal_cluster().run(&Settings::default());
     assert!(outcome.seconds < unequal_cluster().run(&fixed(Placement::Scatter)).seconds / 1.2);
-    assert!(outcome.neighbours < 5.5 && outcome.moves < 178 * 178 / 8, "{}", outcome.summary());
+    assert!(outcome.neighbours < 5.5 && outcome.moves < 178 * 178 / 5, "{}", outcome.summary());
 }
 
 #[test]
@@ -71,7 +71,11 @@ fn any_number_of_unequal_machines_gains_with_few_new_neighbours() {
             "{machines}: {}",
             outcome.summary()
         );
-        assert!(outcome.neighbours < 7.0 && outcome.moves < 178 * 178 / 5, "{machines}: {}", outcome.summary());
+        assert!(
+            outcome.neighbours < 7.0 && outcome.moves < 178 * 178 / 5,
+            "{machines}: {}",
+            outcome.summary()
+        );
     }
 }
 

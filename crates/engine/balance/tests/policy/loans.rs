@@ -20,7 +20,11 @@ fn one_slow_machine_is_relieved_by_moving_less_than_one_machines_tiles() {
     for victim in [0, 37, 99] {
         let model = CostModel { stolen: Some((victim, [0.0, 1.0])), ..even_cluster() };
         let outcome = model.run(&Settings::default());
-        assert!(outcome.seconds < model.run(&fixed(Placement::Scatter)).seconds / 1.5, "{}", outcome.summary());
+        assert!(
+            outcome.seconds < model.run(&fixed(Placement::Scatter)).seconds / 1.5,
+            "{}",
+            outcome.summary()
+        );
         assert!(outcome.moves < 89 * 89 / 100, "{}", outcome.summary());
     }
 }
@@ -37,7 +41,11 @@ fn restless_machines_are_followed_by_small_moves_and_keep_their_direct_links() {
     for (side, work_s, gain) in [(89, 500.0, 1.15), (178, 2000.0, 1.15)] {
         let model = CostModel { side, work_s, restless: true, least_speed: 0.8, ..CostModel::cluster() };
         let outcome = model.run(&Settings::default());
-        assert!(outcome.seconds < model.run(&fixed(Placement::Scatter)).seconds / gain, "{}", outcome.summary());
+        assert!(
+            outcome.seconds < model.run(&fixed(Placement::Scatter)).seconds / gain,
+            "{}",
+            outcome.summary()
+        );
         assert!(outcome.plans > 2 && outcome.moves < side * side / 4, "{}", outcome.summary());
         let links = links(side, |tile| outcome.owners[tile] as usize / 6);
         assert!((0..100).all(|machine| links.range([machine, 0]..[machine + 1, 0]).count() <= 11));
@@ -47,7 +55,8 @@ fn restless_machines_are_followed_by_small_moves_and_keep_their_direct_links() {
 #[test]
 fn no_worker_is_lent_more_than_its_memory_holds() {
     // The fullest of a torus is well under the 55% that a worker may be given, with room for two more tiles.
-    let most = |owners: &[WorkerId]| (0..600).map(|it| owners.iter().filter(|&&owner| owner == it).count()).max();
+    let most =
+        |owners: &[WorkerId]| (0..600).map(|it| owners.iter().filter(|&&owner| owner == it).count()).max();
     let limit = most(&torus()).unwrap() + 2;
     let settings = Settings { memory: (limit as u64 * 50_000 + 1000) * 100 / 55, ..Settings::default() };
     let outcome = CostModel { stolen: Some((37, [0.0, 1.0])), ..even_cluster() }.run(&settings);

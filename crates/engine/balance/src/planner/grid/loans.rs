@@ -8,11 +8,10 @@ use std::collections::BTreeSet;
 use tidewarp_model::WorkerId;
 
 use super::reckoning::Reckoning;
-use super::weight_of;
+use super::{POWER, weight_of};
 use crate::measure::median::median;
 use crate::placement::graph::TileGraph;
 use crate::planner::draft::Draft;
-use crate::trial::KNOBS;
 
 /// A bound on the work of one plan. Whatever is left over waits for the next.
 const MOST_LOANS_PER_MACHINE: usize = 2;
@@ -22,9 +21,11 @@ const TAKERS_TRIED: usize = 3;
 const MOST_REFUSALS: usize = 8;
 /// The part of the run's time that a loan must save.
 const LEAST_SAVING: f64 = 0.0005;
-
-/// As a part of the median. A slower machine loses its cores in bursts, which hold up its neighbours however little it has to do.
-#[allow(dead_code)]
+/// With more, and those that moving needs, a relay would send frames by two hops.
+const MOST_LINKS: usize = 11;
+/// The part of what a worker could do alone up to which it takes more cells from one home.
+const FULLEST_WORKER: f64 = 0.75;
+/// As a part of the median. A slower machine may only seem to have room, as a spare does between the times when it is starved.
 const LEAST_CAPACITY_OF_A_TAKER: f64 = 0.9;
 /// As a part of the mean machine's demand.
 const HEAVIEST_CELL: f64 = 0.15;
@@ -107,9 +108,10 @@ struct Search<'a> {
 impl<'a> Search<'a> {
     fn new(cells: &'a [Piece], reckoning: Reckoning<'a>) -> Self {
         let mut holdings = vec![BTreeSet::new(); reckoning.draft.topology.machines.len()];
-        (0..cells.len()).for_each(|cell| _ = holdings[reckoning.machine_of(cells[cell].tiles[0])].insert(cell));
+        (0..cells.len())
+            .for_each(|cell| _ = holdings[reckoning.machine_of(cells[cell].tiles[0])].insert(cell));
         let capacities = &reckoning.draft.capacity.machines;
-        let least = KNOBS.taker * median(capacities.clone()).unwrap_or(0.0);
+        let least = LEAST_CAPACITY_OF_A_TAKER * median(capacities.clone()).unwrap_or(0.0);
         Self { cells, holdings, may_borrow: capacities.iter().map(|&it| it >= least).collect(), reckoning }
     }
 
@@ -121,7 +123,8 @@ impl<'a> Search<'a> {
         self.reckoning.draft.topology.machine_of[worker as usize]
     }
 
-    /// A machine's cells, in groups that have the same machine as their home. Each worker's come together, the heaviest first.
+    /// A machine's cells, in groups that have the same machine as their home. Each worker's come together, the lightest first, since
+    /// a hot cell has the most history to move and soon cools.
     fn groups(&self, machine: usize, is_wanted: impl Fn(usize) -> bool) -> Vec<Vec<usize>> {
         let home = |cell: usize| self.cells[cell].home;
         let load = |cell: usize| self.reckoning.demand_on(self.owner(cell) as usize);
@@ -130,7 +133,7 @@ impl<'a> Search<'a> {
             (self.machine(home(one)).cmp(&self.machine(home(other))))
                 .then(load(other).total_cmp(&load(one)))
                 .then(home(one).cmp(&home(other)))
-                .then((KNOBS.order * self.cells[other].demand).total_cmp(&(KNOBS.order * self.cells[one].demand)))
+                .then(self.cells[one].demand.total_cmp(&self.cells[other].demand))
         });
         let groups = cells.chunk_by(|&one, &other| self.machine(home(one)) == self.machine(home(other)));
         groups.map(<[usize]>::to_vec).collect()
@@ -150,7 +153,7 @@ impl<'a> Search<'a> {
     /// Whether the run would save enough if this machine took no time at all.
     fn could_gain(&mut self, giver: usize) -> bool {
         let whole: f64 = (0..self.holdings.len()).map(|it| weight_of(self.reckoning.time(it))).sum();
-        weight_of(self.reckoning.time(giver)) / whole > KNOBS.power * LEAST_SAVING
+        weight_of(self.reckoning.time(giver)) / whole > f64::from(POWER) * LEAST_SAVING
     }
 
     /// Makes the loan that saves the most, if any saves enough.
@@ -173,7 +176,9 @@ impl<'a> Search<'a> {
         let it = &self.reckoning;
         let tiles = group.iter().flat_map(|&cell| self.cells[cell].tiles);
         let mut is_needed = vec![false; times.len()];
-        tiles.flat_map(|&tile| it.draft.graph.beside(tile)).for_each(|tile| is_needed[it.machine_of(tile)] = true);
+        tiles
+            .flat_map(|&tile| it.draft.graph.beside(tile))
+            .for_each(|tile| is_needed[it.machine_of(tile)] = true);
         let needed = Vec::from_iter(it.links(giver).filter(|&other| is_needed[other]));
         let on_offer: f64 = group.iter().map(|&cell| self.cells[cell].demand).sum();
         let rise = |machine: usize, demand: f64| {
@@ -183,18 +188,21 @@ impl<'a> Search<'a> {
         let estimate = |taker: usize| {
             let is_new = |&&other: &&usize| other != taker && it.links(taker).all(|linked| linked != other);
             let new = || needed.iter().filter(is_new);
-            let has_room = |machine: usize, more: usize| it.links(machine).len() + more <= KNOBS.most_links;
+            let has_room = |machine: usize, more: usize| it.links(machine).len() + more <= MOST_LINKS;
             let (links, price) = (new().count(), it.price_of_a_link());
-            let overhead = price * links as f64 + if times[taker] == 0.0 { it.draft.fixed / 2.0 } else { 0.0 };
+            let overhead =
+                price * links as f64 + if times[taker] == 0.0 { it.draft.fixed / 2.0 } else { 0.0 };
             let gap = times[giver] - times[taker] - overhead / it.capacity(taker);
             let demand = on_offer.min(gap / (1.0 / it.capacity(giver) + 1.0 / it.capacity(taker)));
             let at_the_other_ends: f64 = new().map(|&other| rise(other, price)).sum();
             let change = rise(giver, -demand) + rise(taker, demand + overhead) + at_the_other_ends;
-            let cost = change / whole / KNOBS.power + it.cost_of_spending(2.0 * price * links as f64);
+            let cost = change / whole / f64::from(POWER) + it.cost_of_spending(2.0 * price * links as f64);
             let may = links == 0 || (has_room(taker, links) && new().all(|&other| has_room(other, 1)));
             (may && demand > 0.0 && cost < -LEAST_SAVING).then_some((cost, taker))
         };
-        let mut takers = Vec::from_iter((0..times.len()).filter(|&it| it != giver && self.may_borrow[it]).filter_map(estimate));
+        let mut takers = Vec::from_iter(
+            (0..times.len()).filter(|&it| it != giver && self.may_borrow[it]).filter_map(estimate),
+        );
         takers.sort_by(|one, other| one.0.total_cmp(&other.0));
         takers.into_iter().take(TAKERS_TRIED).map(|(_, taker)| taker).collect()
     }
@@ -206,7 +214,8 @@ impl<'a> Search<'a> {
         let (mut loan, mut owners, mut best) = (Loan::new(), Vec::new(), (0.0, 0));
         let mut refusals = 0;
         for &cell in group {
-            let (from, to, time) = (self.owner(cell), self.worker_for(cell, taker, &loan), self.reckoning.time(giver));
+            let (from, to, time) =
+                (self.owner(cell), self.worker_for(cell, taker, &loan), self.reckoning.time(giver));
             if from == to {
                 continue;
             }
@@ -223,7 +232,7 @@ impl<'a> Search<'a> {
             loan.push((cell, to));
             owners.push(from);
             let saving = before - self.reckoning.cost();
-            if saving > best.0 && self.reckoning.has_links_for(taker, KNOBS.most_links) {
+            if saving > best.0 && self.reckoning.has_links_for(taker, MOST_LINKS) {
                 best = (saving, loan.len());
             }
         }
@@ -239,10 +248,15 @@ impl<'a> Search<'a> {
             return home;
         }
         let workers = it.draft.topology.machines[taker].clone();
-        let reach = |worker: usize| it.capacity(taker) * it.draft.capacity.workers[worker] / it.draft.capacity.machines[taker];
-        let has_room = |&worker: &usize| it.demand_on(worker) + self.cells[cell].demand <= KNOBS.reach * reach(worker);
+        let reach = |worker: usize| {
+            it.capacity(taker) * it.draft.capacity.workers[worker] / it.draft.capacity.machines[taker]
+        };
+        let has_room = |&worker: &usize| {
+            it.demand_on(worker) + self.cells[cell].demand <= FULLEST_WORKER * reach(worker)
+        };
         let held = loan.iter().rev().map(|it| it.0).chain(self.holdings[taker].iter().copied());
-        let kin = held.filter(|&other| self.cells[other].home == home).map(|other| self.owner(other) as usize);
+        let kin =
+            held.filter(|&other| self.cells[other].home == home).map(|other| self.owner(other) as usize);
         let idlest = || workers.min_by(|&one, &other| it.demand_on(one).total_cmp(&it.demand_on(other)));
         let mut kin = kin.filter(|&worker| worker != self.owner(cell) as usize);
         kin.find(has_room).or_else(idlest).expect("a machine has workers") as WorkerId

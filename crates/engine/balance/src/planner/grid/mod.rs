@@ -18,15 +18,19 @@ use reckoning::Reckoning;
 use tidewarp_model::WorkerId;
 
 use super::draft::Draft;
-use crate::trial::KNOBS;
 use crate::measure::scale::Scale;
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 use crate::placement::torus::Torus;
 
-/// A plan is expected to last this many times as long as the last one has, and the first to the end.
+/// Each step waits for whichever machine is slowest in it, and chance decides which that is. So the run's pace follows
+/// neither the mean of the machines' times nor the greatest, but a mean of this power.
+const POWER: i32 = 16;
+/// What it takes to move a loan's tiles must be repaid in this time.
+const LIFE_OF_A_LOAN_NS: f64 = 8e9;
+/// A new grid is expected to last this many times as long as the last one has, and the first to the end.
 const LIFE_FOR_AGE: f64 = 2.0;
-/// This much of a plan's gain comes from differences that will soon have passed, unless the reports are steadier than that.
+/// This much of a new grid's gain comes from differences that will soon have passed, unless the reports are steadier than that.
 const PASSING_GAIN: f64 = 0.05;
 /// If even the busiest machine is busy for only the first share of the time, the run is waiting for messages or for
 /// corrections, and no plan would shorten it. From the second, it is waiting for work alone.
@@ -34,7 +38,10 @@ const BUSY_SHARES: [f64; 2] = [0.55, 0.85];
 /// Plans are worked out on the coordinator's machine, which they must not slow. Each takes about a microsecond for a tile.
 const LENDING_INTERVAL_NS_PER_TILE: f64 = 4.5e3;
 const SORTING_INTERVAL_NS_PER_TILE: f64 = 25e3;
-/// What a new grid stalls the run for in any case.
+/// Loans are made, and speeds learnt, while machines are this much idler than that. One whose cores are stolen seems idler than it is.
+pub const IDLENESS_BORNE: f64 = 0.15;
+/// What loans stall the run for in any case, and what a new grid does.
+const LENDING_NS: f64 = 150e6;
 const SORTING_NS: f64 = 100e6;
 /// Whatever calls for a plan may pass. So what the want of it has cost, and will in this much more time, must repay it.
 const NEAR_FUTURE_NS: f64 = 1.2e9;
@@ -128,7 +135,8 @@ impl GridPlanner {
     ) -> Option<Vec<WorkerId>> {
         let share = 1.0 / capacities.len() as f64;
         let (grid, time) = sorting::best(self, graph, work, capacities, self.scale.fixed_cost() * share)?;
-        let weights = capacities.iter().map(|capacity| weight_of((1.0 + self.scale.fixed_cost()) * share / capacity));
+        let weights =
+            capacities.iter().map(|capacity| weight_of((1.0 + self.scale.fixed_cost()) * share / capacity));
         let gain = 1.0 - time / step_time(weights.sum(), capacities.len());
         (gain > LEAST_GAIN_OF_A_DEAL).then(|| grid.owners(graph, topology, self.workers_each))
     }
@@ -177,62 +185,64 @@ impl GridPlanner {
             return None;
         }
         let since_ns = std::mem::take(&mut self.unplanned_ns);
-        let bearings = [KNOBS.bear, 0.0].map(|borne| bearing(draft.capacity.busiest + borne));
-        let bearing = bearings[0];
-        if bearing == 0.0 || !draft.ideal_time().is_normal() {
+        let bearings = [IDLENESS_BORNE, 0.0].map(|borne| bearing(draft.capacity.busiest + borne));
+        if bearings[0] == 0.0 || !draft.ideal_time().is_normal() {
             return None;
         }
-        let settling_ns = self.scale.settling_ns();
+        let (scale, surprise) = (self.scale, self.surprise);
         let cost = |draft, owners: &[WorkerId]| Reckoning::new(draft, owners, 0.0).cost();
         let before = LazyCell::new(|| [earlier, draft].map(|it| cost(it, &draft.owners)));
-        let judge = |owners: Vec<WorkerId>, least_stall_ns: f64, doubt: f64| {
+        let judge = |owners: Vec<WorkerId>, least_stall_ns: f64| {
             let mut after = Reckoning::new(draft, &owners, 0.0);
             let change = (cost(earlier, &owners) - before[0]).max(after.cost() - before[1]);
             let moved = owners.iter().zip(&draft.owners).filter(|(to, from)| to != from).count();
-            let stall_ns =
-                least_stall_ns + settling_ns * moved as f64 / owners.len() as f64 + after.longest_moving_ns();
-            Candidate { owners, gain: -change.exp_m1() - doubt, stall_ns: self.surprise * stall_ns }
+            let settling_ns = scale.settling_ns() * moved as f64 / owners.len() as f64;
+            let stall_ns = surprise * (least_stall_ns + settling_ns + after.longest_moving_ns());
+            Candidate { owners, gain: -change.exp_m1(), stall_ns }
         };
-        let lives_ns = [KNOBS.life * 1e9, LIFE_FOR_AGE * self.age_ns].map(|it| it.min(outlook.left_ns));
-        let instalment = self.surprise * outlook.period_ns / lives_ns[0].max(outlook.period_ns);
-        let lent = loans::arrange(&self.cells, Reckoning::new(draft, &draft.owners, instalment));
-        let lent = (lent != draft.owners).then(|| judge(lent, KNOBS.loan_ms * 1e6, 0.0));
-        let of_loans = lent.as_ref().map_or(0.0, |it| it.gain);
-        let lent = lent.map(|it| Candidate { gain: it.gain * bearings[0], ..it });
-        crate::trial::trace(|| format!("G {bearing:.2} {:.3} {:.3} {:?}", outlook.error, before[1], lent.as_ref().map(|it| (it.gain as f32, it.stall_ns as u64 / 1000000))));
-        let is_due = |it: &Candidate, forgone_ns: &mut f64, since_ns: f64, lasts_ns: f64| {
-            *forgone_ns = (*forgone_ns + it.gain * since_ns).max(0.0);
-            (*forgone_ns + it.gain * NEAR_FUTURE_NS).min(it.gain * lasts_ns) > it.stall_ns
+        let is_due = |it: &Candidate, gain: f64, forgone_ns: &mut f64, since_ns: f64, lasts_ns: f64| {
+            *forgone_ns = (*forgone_ns + gain * since_ns).max(0.0);
+            (*forgone_ns + gain * NEAR_FUTURE_NS).min(gain * lasts_ns) > it.stall_ns
                 && draft.has_memory_for(&it.owners)
         };
+        let life_ns = LIFE_OF_A_LOAN_NS.min(outlook.left_ns).max(outlook.period_ns);
+        let reckoning = Reckoning::new(draft, &draft.owners, surprise * outlook.period_ns / life_ns);
+        let lent = Some(loans::arrange(&self.cells, reckoning)).filter(|it| *it != draft.owners);
+        let lent = lent.map(|it| judge(it, LENDING_NS));
 
         self.unsorted_ns += since_ns;
         if self.unsorted_ns >= SORTING_INTERVAL_NS_PER_TILE * draft.owners.len() as f64 {
             let since_ns = std::mem::take(&mut self.unsorted_ns);
-            let sorted = self.sorted(draft).map(|it| judge(it, SORTING_NS, PASSING_GAIN.min(outlook.error)));
-            crate::trial::trace(|| format!("S {:?}", sorted.as_ref().map(|it| (it.gain as f32, it.stall_ns as u64 / 1000000))));
+            let lasts_ns = outlook.left_ns.min(LIFE_FOR_AGE * self.age_ns);
             // It is credited only with what loans could not gain.
-            let sorted = sorted.map(|it| Candidate { gain: (it.gain - of_loans.max(0.0)) * bearings[1], ..it });
-            if let Some(it) = sorted.filter(|it| is_due(it, &mut self.forgone_ns[1], since_ns, lives_ns[1])) {
+            let discount = lent.as_ref().map_or(0.0, |it| it.gain.max(0.0)) + PASSING_GAIN.min(outlook.error);
+            if let Some(it) = self.sorted(draft).map(|it| judge(it, SORTING_NS))
+                && is_due(
+                    &it,
+                    (it.gain - discount) * bearings[1],
+                    &mut self.forgone_ns[1],
+                    since_ns,
+                    lasts_ns,
+                )
+            {
                 self.cells = Arc::new(loans::cells(draft.graph, &it.owners));
                 (self.forgone_ns, self.age_ns) = ([0.0; 2], 0.0);
                 self.pending = Some((it.stall_ns, outlook.period_ns / outlook.ticks));
                 return Some(it.owners);
             }
         }
-        let lent = lent.filter(|it| is_due(it, &mut self.forgone_ns[0], since_ns, outlook.left_ns))?;
-        self.forgone_ns[0] = 0.0;
+        let forgone_ns = &mut self.forgone_ns[0];
+        let lent =
+            lent.filter(|it| is_due(it, it.gain * bearings[0], forgone_ns, since_ns, outlook.left_ns))?;
+        *forgone_ns = 0.0;
         Some(lent.owners)
     }
 
     fn sorted(&self, draft: &Draft) -> Option<Vec<WorkerId>> {
-        if KNOBS.sort == 0.0 {
-            return None;
-        }
         let situation = Situation::of(draft);
         let fixed = situation.fixed / situation.demand.iter().sum::<f64>();
         let (mut grid, _) = sorting::best(self, draft.graph, situation.demand, &situation.capacities, fixed)?;
-        let least_gain = KNOBS.power * LEAST_SAVING_OF_A_WALL / grid.shape[0] as f64;
+        let least_gain = f64::from(POWER) * LEAST_SAVING_OF_A_WALL / grid.shape[0] as f64;
         walls::fit(&mut grid, &situation, least_gain);
         Some(grid.owners(draft.graph, draft.topology, self.workers_each))
     }
@@ -270,9 +280,9 @@ impl<'a> Situation<'a> {
 }
 
 fn weight_of(time: f64) -> f64 {
-    time.powi(KNOBS.power as i32)
+    time.powi(POWER)
 }
 
 fn step_time(weight: f64, machines: usize) -> f64 {
-    (weight / machines as f64).powf(1.0 / KNOBS.power)
+    (weight / machines as f64).powf(1.0 / f64::from(POWER))
 }

@@ -9,12 +9,14 @@ use crate::planner::draft::{Draft, moving_ns};
 const FIXED_FOR_A_LINK: f64 = 0.125;
 /// The part that is for the frames between its workers and their four neighbours each.
 const FIXED_FOR_FRAMES: f64 = 0.3;
+/// What a part of all the machines' time counts for, against the same part of the run's.
+const WEIGHT_OF_SPENDING: f64 = 0.5;
 const USUAL_NEIGHBOURS: f64 = 4.0;
 /// A byte takes this many times as long to go to another machine as to go through shared memory.
 const SENDING_FOR_MOVING: u64 = 4;
 
 /// The processor time that it takes to send a tile to another machine, at each end.
-pub fn sending_ns(draft: &Draft, tile: usize) -> f64 {
+fn sending_ns(draft: &Draft, tile: usize) -> f64 {
     moving_ns(draft.limits.bytes[tile].saturating_mul(SENDING_FOR_MOVING))
 }
 
@@ -152,7 +154,7 @@ impl<'a> Reckoning<'a> {
     }
 
     pub fn cost_of_spending(&self, demand: f64) -> f64 {
-        crate::trial::KNOBS.spending * demand / self.whole_demand
+        WEIGHT_OF_SPENDING * demand / self.whole_demand
     }
 
     /// Whether neither a machine nor any of its neighbours has more links than this, or than it began with.
@@ -248,7 +250,8 @@ mod tests {
         let capacity = Capacity { fixed_cost: FIXED_COST, ..Capacity::of_workers(&topology, &[1.0; 24]) };
         for seed in 0..50 {
             let draw = |name: u64, end: u64| mix(seed << 32 | name) % end;
-            let (bytes, demand): (Vec<_>, Vec<_>) = (0..64).map(|it| (draw(it, 9), draw(it, 1 << 20) as f64)).unzip();
+            let (bytes, demand): (Vec<_>, Vec<_>) =
+                (0..64).map(|it| (draw(it, 9), draw(it, 1 << 20) as f64)).unzip();
             let owners = (64..128).map(|it| draw(it, 24) as WorkerId).collect();
             let limits = Limits { bytes: &bytes, ..Limits::none(&topology) };
             let draft = Draft::new(&graph, &topology, owners, &demand, &capacity, limits);
@@ -263,7 +266,9 @@ mod tests {
                 counted.sort_unstable();
                 assert_eq!(counted, links.of(machine), "seed {seed}");
             }
-            assert!(topology.by_worker(&kept.owners, &bytes).into_iter().eq((0..24).map(|it| kept.bytes_on(it))));
+            assert!(
+                topology.by_worker(&kept.owners, &bytes).into_iter().eq((0..24).map(|it| kept.bytes_on(it)))
+            );
         }
     }
 }

@@ -171,7 +171,8 @@ impl CostModel {
             let rates = self.rates(now, &owners);
             let whole_run_ns = model.time_for(now, |worker| rates.workers[worker]);
             let span = (PERIOD_NS / whole_run_ns).min(1.0 - now + 1e-9);
-            let wall_ns = model.time_for(now, |worker| rates.workers[worker] * span + moved[worker] * MOVE_NS);
+            let wall_ns =
+                model.time_for(now, |worker| rates.workers[worker] * span + moved[worker] * MOVE_NS);
             let loads = model.reports(now, span, wall_ns, &owners, &rates);
 
             let started = Instant::now();
@@ -219,7 +220,8 @@ impl CostModel {
     fn share(&self, now: f64, worker: usize) -> f64 {
         let victim = if self.workers_each > self.cores_each { worker / self.workers_each } else { worker };
         let share = if self.slowed && now > 1.0 / 3.0 && victim % 10 == 3 { 0.4 } else { 1.0 };
-        let is_stolen = |(machine, [from, until]): (usize, [f64; 2])| machine == victim && (from..until).contains(&now);
+        let is_stolen =
+            |(machine, [from, until]): (usize, [f64; 2])| machine == victim && (from..until).contains(&now);
         let share = if self.stolen.is_some_and(is_stolen) { share / 2.0 } else { share };
         if self.restless { share * self.left_by_the_host(victim as u64) } else { share }
     }
