@@ -41,7 +41,7 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         Evicted,
         Cured,
     ];
-    let balancing = [NewGrid, Loan, GaveWay];
+    let balancing = [Loan, GaveWay];
     let sharing = [
         Queued,
         RunsOverlap,
@@ -135,26 +135,13 @@ fn the_promises_hold_when_checkpoints_choose_their_own_times() {
     }
 }
 
+/// In runs of the usual length, loans leave too little to repay one.
 #[test]
-fn zzz() {
-    for seed in [15, 523, 639, 708, 848, 857, 870, 998] {
-        std::thread::scope(|s| {
-            for v in 0..6 {
-                s.spawn(move || {
-                    let mut plan = Plan::draw(seed);
-                    if v % 2 == 1 {
-                        plan.settings.placement = tidewarp_balance::Placement::Compact;
-                    }
-                    plan.cluster.work_time *= [1, 4, 12][v / 2];
-                    let story = simulate(plan, &mut Unscripted, false);
-                    println!(
-                        "{seed} {v} {:?} {:?} {:?}",
-                        story.marks.get(&Mark::NewGrid),
-                        story.marks.get(&Mark::Loan),
-                        story.finished_at
-                    );
-                });
-            }
-        });
-    }
+fn longer_runs_keep_the_promises_through_new_grids() {
+    let plans = (1..=1000).filter(|seed| seed % FULL_SIZE_EVERY != 0).map(Plan::draw).filter(Plan::has_grid);
+    let has_new_grid = |mut plan: Plan| {
+        plan.cluster.work_time *= 12;
+        simulate(plan, &mut Unscripted, false).marks.contains_key(&Mark::NewGrid)
+    };
+    assert!(plans.map(has_new_grid).filter(|&it| it).count() > 0);
 }

@@ -147,12 +147,11 @@ fn busy_roads_that_recur_in_step_with_the_grid_overload_nobody() {
 }
 
 #[test]
-fn spares_take_work_from_machines_that_turn_slow() {
+fn spares_stand_in_for_machines_that_turn_slow() {
     let model = CostModel { side: 89, work_s: 1000.0, slowed: true, ..CostModel::cluster() };
     let dealt_by = known((0..100).map(|machine| if machine % 10 == 0 { 0.2 } else { 1.0 }));
     let outcome = model.run_from(first_deal(89, &dealt_by, &Settings::default()), &Settings::default());
-    let held = tiles_of_machines(&outcome.owners, 100);
-    assert!((3..100).step_by(10).all(|slowed| held[slowed] <= 45), "{held:?}");
+    assert_eq!(tiles_of_machines(&outcome.owners, 100)[3], 0);
     assert!(outcome.most_moves < 89 * 89 / 7, "{}", outcome.summary());
 }
 

@@ -160,9 +160,14 @@ impl<'a> Search<'a> {
     fn relieve(&mut self, giver: usize) -> bool {
         let mut best = (LEAST_SAVING, Loan::new());
         let itself = self.reckoning.is_lopsided(giver).then_some(giver);
+        // A spare that takes every cell adds no link, which no estimate foresees.
+        let spares =
+            (0..self.holdings.len()).filter(|&it| self.may_borrow[it] && self.holdings[it].is_empty());
+        let capacity = |machine: &usize| self.reckoning.capacity(*machine);
+        let spare = spares.max_by(|one, other| capacity(one).total_cmp(&capacity(other)));
         for group in self.groups(giver, |_| true) {
-            for taker in self.promising_takers(giver, &group).into_iter().chain(itself) {
-                let tried = self.try_loan(&group, taker, false);
+            for taker in self.promising_takers(giver, &group).into_iter().chain(itself).chain(spare) {
+                let tried = self.try_loan(&group, taker, Some(taker) == spare);
                 best = if tried.0 > best.0 { tried } else { best };
             }
         }
@@ -208,8 +213,8 @@ impl<'a> Search<'a> {
     }
 
     /// Hands over one cell after another, and takes them all back. Gives as many of them as saved the most, and that saving.
-    /// Only a return may leave the taker slower than the giver was.
-    fn try_loan(&mut self, group: &[usize], taker: usize, is_return: bool) -> (f64, Loan) {
+    /// Unless it `may_overshoot`, no cell leaves the taker slower than the giver was.
+    fn try_loan(&mut self, group: &[usize], taker: usize, may_overshoot: bool) -> (f64, Loan) {
         let (giver, before) = (self.machine(self.owner(group[0])), self.reckoning.cost());
         let (mut loan, mut owners, mut best) = (Loan::new(), Vec::new(), (0.0, 0));
         let mut refusals = 0;
@@ -221,7 +226,7 @@ impl<'a> Search<'a> {
             }
             self.give(cell, to);
             let fits = self.reckoning.bytes_on(to as usize) <= self.reckoning.draft.limits.most_bytes;
-            if !(fits && (is_return || self.reckoning.time(taker) < time)) {
+            if !(fits && (may_overshoot || self.reckoning.time(taker) < time)) {
                 self.give(cell, from);
                 refusals += 1;
                 if refusals == MOST_REFUSALS {

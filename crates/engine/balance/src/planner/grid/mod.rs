@@ -44,7 +44,7 @@ pub const IDLENESS_BORNE: f64 = 0.15;
 const LENDING_NS: f64 = 150e6;
 const SORTING_NS: f64 = 100e6;
 /// Whatever calls for a plan may pass. So what the want of it has cost, and will in this much more time, must repay it.
-const NEAR_FUTURE_NS: f64 = 1.2e9;
+const NEAR_FUTURE_NS: f64 = 2e9;
 /// A move stalls a run about this many times as long if tiles must fetch their inputs, such as a study's plans.
 const FETCHING_FOR_MOVING: f64 = 8.0;
 const MOST_LAPS_TRIED: usize = 5;

@@ -1,0 +1,3 @@
+# Loans
+
+## What it gained
