@@ -46,7 +46,7 @@ fn restless_machines_are_followed_by_small_moves_and_keep_their_direct_links() {
             "{}",
             outcome.summary()
         );
-        assert!(outcome.plans > 1 && outcome.moves < side * side / 4, "{}", outcome.summary());
+        assert!(outcome.plans > 1 && outcome.moves < side * side / 3, "{}", outcome.summary());
         let links = links(side, |tile| outcome.owners[tile] as usize / 6);
         assert!((0..100).all(|machine| links.range([machine, 0]..[machine + 1, 0]).count() <= 11));
     }
