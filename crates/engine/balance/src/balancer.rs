@@ -8,11 +8,12 @@ use tidewarp_settings::Settings;
 use crate::measure::capacity::{Capacity, CapacityMeter, SpeedTest};
 use crate::measure::demand::DemandMeter;
 use crate::measure::noise::Noise;
+use crate::measure::scale::Scale;
 use crate::measure::speeds::Speeds;
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 use crate::planner::draft::{Draft, Limits};
-use crate::planner::grid::{GridPlanner, Outlook, bearing};
+use crate::planner::grid::{GridPlanner, IDLENESS_BORNE, Outlook, bearing};
 use crate::planner::links::Links;
 use crate::planner::{diffusion, memory, workers};
 use crate::{Host, Metric, Move, NoRoom, Placement, Speed, WorkerLoad};
@@ -34,13 +35,12 @@ const LEAST_TOLERANCE_IN_A_TORUS: f64 = 0.6;
 const MOVING_SHARE: f64 = 0.3;
 /// A smoothed estimate is out by about this many times its usual change in a period.
 const ERROR_FOR_NOISE: f64 = 2.0;
-/// Speeds can be learnt from machines that are this much idler than those which a plan could help.
-const IDLENESS_BORNE: f64 = 0.15;
 
 /// Turns load reports into moves. Make a new one whenever the workers change.
 #[derive(Clone)]
 pub struct Balancer {
     settings: Settings,
+    scale: Scale,
     graph: Arc<TileGraph>,
     topology: Topology,
     demand: DemandMeter,
@@ -85,18 +85,20 @@ impl Balancer {
         let (graph, topology) = (TileGraph::new(map), Topology::of(hosts));
         let speed_test = if graph.has_map() { SpeedTest::Events } else { SpeedTest::TimedLoop };
         let diffusion = || Planner::Diffusion(Links::allowed(&graph, &topology, owners));
+        let grid = GridPlanner::new(&graph, &topology, settings.cell);
+        let scale = grid.as_ref().map_or(Scale::USUAL, |it| it.scale);
         Self {
             settings: settings.clone(),
+            scale,
             demand: DemandMeter::new(graph.tiles(), settings.balancer),
-            capacity: CapacityMeter::new(&topology, speed_test),
+            capacity: CapacityMeter::new(&topology, speed_test, scale.fixed_cost()),
             speeds: Speeds::new(hosts),
             bytes: vec![0; graph.tiles()],
             period: Period::new(&topology),
             last_estimates: None,
             machine_noise: Noise::default(),
             worker_noise: Noise::default(),
-            planner: GridPlanner::new(&graph, &topology, settings.cell)
-                .map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, &topology, owners))),
+            planner: grid.map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, owners))),
             graph: Arc::new(graph),
             topology,
         }
@@ -146,7 +148,7 @@ impl Balancer {
             self.period.virtual_span += load.virtual_span as f64 / loads.len() as f64;
             self.period.wall_ns += load.host.wall_ns as f64 / loads.len() as f64;
         }
-        let enough = PERIOD_NS * self.capacity.cores_each(&self.topology);
+        let enough = PERIOD_NS * self.scale.period() * self.capacity.cores_each(&self.topology);
         self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns >= enough)
     }
 

@@ -41,7 +41,7 @@ fn a_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         Evicted,
         Cured,
     ];
-    let balancing = [NewGrid, GaveWay];
+    let balancing = [Loan, GaveWay];
     let sharing = [
         Queued,
         RunsOverlap,
@@ -133,4 +133,15 @@ fn the_promises_hold_when_checkpoints_choose_their_own_times() {
         plan.settings.checkpoint_interval = None;
         simulate(plan, &mut Unscripted, false);
     }
+}
+
+/// In runs of the usual length, loans leave too little to repay one.
+#[test]
+fn longer_runs_keep_the_promises_through_new_grids() {
+    let plans = (1..=1000).filter(|seed| seed % FULL_SIZE_EVERY != 0).map(Plan::draw).filter(Plan::has_grid);
+    let has_new_grid = |mut plan: Plan| {
+        plan.cluster.work_time *= 12;
+        simulate(plan, &mut Unscripted, false).marks.contains_key(&Mark::NewGrid)
+    };
+    assert!(plans.map(has_new_grid).filter(|&it| it).count() > 0);
 }

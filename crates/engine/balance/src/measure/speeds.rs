@@ -18,6 +18,15 @@ const GREATEST_DIFFERENCE: f64 = 8.0;
 /// A machine has changed if it is this far from its usual capacity, in logarithms, and this many times as far as most are.
 const LEAST_CHANGE: f64 = 0.25;
 const CHANGE_FOR_NOISE: f64 = 4.0;
+/// On 100 virtual machines, lesser changes had mostly passed within two seconds.
+const GREAT_FOR_LEAST_CHANGE: f64 = 1.5;
+const LASTING_PART_OF_A_SURPRISE: f64 = 0.45;
+/// As a part of the median. A slower machine's capacity is multiplied by this power of its speed over that, down to a limit.
+const LEAST_STEADY_SPEED: f64 = 0.75;
+const DISCOUNT_POWER: i32 = 3;
+const MOST_DISCOUNTED: f64 = 0.3;
+/// If more are as slow, they are taken to be of an older kind.
+const MACHINES_FOR_ONE_UNSTEADY: usize = 7;
 /// In logarithms too.
 const HOPE_FOR_A_SPARE: f64 = 0.04;
 /// A spare falls below this part of the usual speed when other programs leave it no idle time.
@@ -65,8 +74,8 @@ struct Known {
     cores: f64,
     log: f64,
     seconds: f64,
-    /// Whether its capacity in this epoch shows what it could do.
-    is_telling: bool,
+    /// In this epoch. Its idle time then shows what it could do.
+    was_crowded_out: bool,
 }
 
 impl Speeds {
@@ -75,7 +84,7 @@ impl Speeds {
         let log = |host: &Host| host.speed.is_known().then(|| f64::from(host.speed.of_a_core).ln());
         let usual = median(hosts.clone().filter_map(log).collect()).unwrap_or(0.0);
         let known = |host: &Host| Known {
-            is_telling: false,
+            was_crowded_out: false,
             cores: host.cores.clamp(1, host.workers).into(),
             log: log(host).map_or(usual, |log| near(usual, log)),
             seconds: log(host).map_or(0.0, |_| MOST_SECONDS.min(host.speed.seconds.into())),
@@ -94,13 +103,13 @@ impl Speeds {
         self.0.iter().map(|it| it.cores * believed(it).exp()).collect()
     }
 
-    /// A machine that has had no tiles shows only whether other programs take its cores, and not whether it is still slow.
+    /// A machine that has no tiles shows only whether other programs take its cores, and not whether it is still slow.
     /// So unless it was they that slowed it, it is only thought a little faster all the time, until it is tried again.
     pub fn temper(&mut self, capacities: &mut [f64], has_tiles: &[bool]) {
         let (usual, (surprises, _)) = (self.usual(), self.surprises(capacities));
         for (machine, it) in self.0.iter_mut().enumerate() {
-            it.is_telling |= has_tiles[machine] || it.log < usual + CROWDED_OUT.ln();
-            if !it.is_telling {
+            it.was_crowded_out |= it.log < usual + CROWDED_OUT.ln();
+            if !has_tiles[machine] && !it.was_crowded_out {
                 capacities[machine] *= (HOPE_FOR_A_SPARE - surprises[machine]).min(0.0).exp();
             }
         }
@@ -118,27 +127,39 @@ impl Speeds {
         }
     }
 
-    /// The capacities to plan by, in the unit of the recent ones. A recent one counts only if its machine has changed.
+    /// The capacities to plan by, in the unit of the recent ones. Most of a surprise soon passes, but for what is beyond a change.
     pub fn steady(&self, recent: &[f64]) -> Vec<f64> {
-        let lasting = self.capacities();
+        let (lasting, (_, least_change)) = (self.capacities(), self.surprises(recent));
         let unit = median(recent.iter().zip(&lasting).map(|(a, b)| a / b).collect()).unwrap_or(1.0);
-        let choices = recent.iter().zip(lasting).zip(self.changes(recent));
-        choices.map(|((&recent, lasting), change)| change.map_or(lasting * unit, |_| recent)).collect()
+        let expected = |(recent, lasting): (&f64, f64)| {
+            let surprise = (recent / lasting / unit).max(f64::MIN_POSITIVE).ln();
+            let passing = (1.0 - LASTING_PART_OF_A_SURPRISE) * surprise.clamp(-least_change, least_change);
+            lasting * unit * (surprise - passing).exp()
+        };
+        self.wary(recent.iter().zip(lasting).map(expected).collect())
     }
 
-    /// Forgets the past of the machines that have changed, once that has lasted long enough to act on.
+    /// A machine that is far slower than nearly all others has its cores taken in bursts. Those hold up its neighbours however
+    /// little it has to do, so it is worth much less than its capacity, and soon nothing.
+    pub fn wary(&self, capacities: Vec<f64>) -> Vec<f64> {
+        let speed = |(capacity, known): (&f64, &Known)| capacity / known.cores;
+        let mut speeds = Vec::from_iter(capacities.iter().zip(&self.0).map(speed));
+        speeds.sort_by(f64::total_cmp);
+        let least = (LEAST_STEADY_SPEED * speeds[speeds.len() / 2])
+            .min(speeds[speeds.len() / MACHINES_FOR_ONE_UNSTEADY]);
+        let worth =
+            |it: (&f64, &Known)| it.0 * (speed(it) / least).clamp(MOST_DISCOUNTED, 1.0).powi(DISCOUNT_POWER);
+        capacities.iter().zip(&self.0).map(worth).collect()
+    }
+
+    /// Forgets the past of the machines that have changed greatly, once that has lasted long enough to act on.
     pub fn accept_changes(&mut self, recent: &[f64]) {
-        let (usual, changes) = (self.usual(), self.changes(recent));
-        for (it, change) in self.0.iter_mut().zip(changes) {
-            if let Some(change) = change {
-                (it.log, it.seconds) = (near(usual, it.log + change), SECONDS_OF_A_CHANGE);
+        let (usual, (surprises, least_change)) = (self.usual(), self.surprises(recent));
+        for (it, surprise) in self.0.iter_mut().zip(surprises) {
+            if surprise.abs() > GREAT_FOR_LEAST_CHANGE * least_change {
+                (it.log, it.seconds) = (near(usual, it.log + surprise), SECONDS_OF_A_CHANGE);
             }
         }
-    }
-
-    fn changes(&self, recent: &[f64]) -> Vec<Option<f64>> {
-        let (surprises, least) = self.surprises(recent);
-        surprises.into_iter().map(|it| (it.abs() > least).then_some(it)).collect()
     }
 
     /// How far each capacity is from what was known, in logarithms, and how far is a change.

@@ -9,7 +9,6 @@ use super::graph::TileGraph;
 use super::topology::Topology;
 use super::{TOLERANCE, even_out, inherit, place};
 use crate::Host;
-use crate::measure::capacity::FIXED_COST;
 use crate::measure::speeds::Speeds;
 use crate::planner::grid::GridPlanner;
 
@@ -34,7 +33,8 @@ pub fn deal(
     if settings.balancer == Metric::None || settings.placement == Placement::Compact {
         return inherit(map, &counts, settings, previous);
     }
-    let capacities = Speeds::new(hosts).capacities();
+    let speeds = Speeds::new(hosts);
+    let capacities = speeds.capacities();
     let foretold = foretold.and_then(|it| believed(&graph, it));
     let Some(planner) = GridPlanner::new(&graph, &topology, settings.cell) else {
         let owners = inherit(map, &counts, settings, previous);
@@ -49,6 +49,7 @@ pub fn deal(
             None => owners,
         };
     };
+    let capacities = speeds.wary(capacities);
     let in_a_grid = if foretold.is_some() { GridPlanner::deal_foretold } else { GridPlanner::deal };
     let work = foretold.unwrap_or_else(|| graph.likely_work());
     let fresh = || {
@@ -58,16 +59,22 @@ pub fn deal(
     if is_first {
         return fresh();
     }
-    // A grid that is whole stays as it is, and its spares stay empty.
-    let whole = Option::<Vec<_>>::from_iter(previous.iter().copied());
-    let kept = whole.filter(|owners| planner.recognise(&graph, &topology, owners).is_some());
-    let (kept, fresh) = (kept.unwrap_or_else(|| inherit(map, &counts, settings, previous)), fresh());
-    let fixed = FIXED_COST * work.iter().sum::<f64>() / capacities.len() as f64;
+    let fixed = planner.scale.fixed_cost() * work.iter().sum::<f64>() / capacities.len() as f64;
     // A lost machine's neighbours would be the slowest in every step, so here only the slowest counts.
-    let time = |owners| {
+    let time = |owners: &[WorkerId]| {
         let loads = topology.by_machine(&topology.by_worker(owners, &work)).into_iter().zip(&capacities);
         loads.filter(|&(load, _)| load > 0.0).map(|(load, it)| (fixed + load) / it).fold(0.0, f64::max)
     };
+    let kept = match Option::<Vec<_>>::from_iter(previous.iter().copied()) {
+        // A grid that is whole stays as it is, and its spares stay empty.
+        Some(whole) if planner.recognise(&graph, &topology, &whole).is_some() => whole,
+        // One with loans is not recognised, and its spares would be given tiles for which they may be too slow.
+        whole => {
+            let mended = inherit(map, &counts, settings, previous);
+            whole.filter(|it| time(it) * (1.0 + TOLERANCE) < time(&mended)).unwrap_or(mended)
+        }
+    };
+    let fresh = fresh();
     if (time(&kept) / time(&fresh) - 1.0) * left.as_secs_f64() > FETCHING.as_secs_f64() {
         fresh
     } else {
