@@ -16,6 +16,7 @@ If the entry came first, nothing did. Had the guest been lost just then, the lis
 | option | why not |
 |---|---|
 | Name a machine only once it has been heard in full | That passes the check, and leaves the list wrong for just as long |
+| Await a returning machine that was declared dead, too | The first fix did, and the black-box check `a_list_is_doubted_only_after_the_record_is_lost` caught it. Lists had been complete on the operator's word, and were doubted again for a moment |
 | Await every new machine | Lists would get 503 whenever machines join, and an empty one that died at once would have to be retired |
 
 **The tests.** That case, with the stricter check. `a_guest_that_no_disk_named_is_awaited_from_its_entry_until_its_disk_is_heard`, `a_guest_whose_disk_is_empty_or_has_been_heard_keeps_no_list_waiting` and `a_guest_that_takes_office_with_an_unheard_disk_has_the_record_await_it` do not depend on timing.

@@ -19,8 +19,11 @@ impl Coordinator {
         let new = Vec::from_iter(staying.map(|it| self.record.runs.guest(it)).filter(|it| !it.belongs()));
         for guest in new {
             // Its disk may have runs that no other has, so no list passes for complete between its entry and its hearing.
+            // A host, or a machine that the catalog has known, was awaited until it was written off.
             let machine = &guest.address;
             if self.strangers.remove(machine)
+                && self.is_unknown(machine)
+                && !self.roster.hosts().contains(machine)
                 && !self.roster.unheard(std::slice::from_ref(machine), &self.record).is_empty()
             {
                 self.record

@@ -203,6 +203,19 @@ fn a_guest_that_no_disk_named_is_awaited_from_its_entry_until_its_disk_is_heard(
 }
 
 #[test]
+fn a_machine_that_was_written_off_keeps_no_list_waiting_when_it_returns() {
+    let mut coordinator = census(&vec![both(manifest(2, FINAL)); 3]);
+    let guest = Address::from("guest");
+    coordinator.record.push(Item::Guest(coordinator.record.runs.guest(&guest).moved()));
+    coordinator.write_off(&guest);
+    let catalog = Report { digest: 7, ..Report::default() };
+    coordinator.hear_agent(LATER, &guest, AgentHeartbeat { catalog, ..heartbeat() }, holdings(&[]));
+    coordinator.review(LATER);
+    assert!(coordinator.record.runs.guest(&guest).belongs());
+    assert_eq!(coordinator.record.census, Census::Complete);
+}
+
+#[test]
 fn a_guest_whose_disk_is_empty_or_has_been_heard_keeps_no_list_waiting() {
     let own = Position { lineage: NEW, revision: 1, term: 7 };
     for (digest, position) in [(Catalog::default().digest(), None), (7, Some(own))] {
