@@ -9,7 +9,7 @@ Every agent also sent rows to every maker, and five receipts to the coordinator 
 A computer's agents are *siblings*. They follow each other among an epoch's members, and the first is their *head*.
 
 - They share the head's segment and relay, so their workers batch together and take turns.
-- Only heads are in the upper tree of polls, exchange rows and make parts. A head gathers its siblings' receipts, and passes their ratings on.
+- Only heads are in the upper tree of polls, and send rows to other computers. At first only they made parts, which [filled their disks](bugs/heads-disks-take-all-results.md). A head gathers its siblings' receipts, and passes their ratings on.
 - Heartbeats, inventories and state pieces do not pass through the head. So a paused head silences nobody else, and the detector did not have to change.
 - A computer keeps its number of workers when it loses an agent, and the siblings take over that agent's tiles. Otherwise one machine of five workers among machines of six has every machine use five.
 

@@ -68,7 +68,7 @@ impl Computers {
 
     /// The same members with the same copysets, by computer, and the rank that each had before.
     ///
-    /// The head makes the computer's parts, so it is the agent with the emptiest disk, and not the one that coordinates.
+    /// In a large run only the first agents make parts, so the head is the one with the emptiest disk, and not the one that coordinates.
     pub fn arrange(mut self, tree: &Tree, coordinator: &Address, roster: &Roster) -> (Tree, Vec<usize>) {
         let mut heads = Vec::new();
         for agents in &mut self.0 {

@@ -20,12 +20,7 @@ pub fn plan(
     tree: &Tree,
     by_promptness: &[usize],
 ) -> Result<Vec<PartOrder>, String> {
-    let heads = Vec::from_iter(tree.computers());
-    let stride = heads.len().div_ceil(MOST_MAKERS);
-    let is_maker = |rank: &usize| {
-        heads.binary_search(rank).is_ok_and(|at| at % stride == last.run().0 as usize % stride)
-    };
-    let mut makers = Vec::from_iter(by_promptness.iter().copied().filter(is_maker));
+    let mut makers = makers(tree, last.run().0 as usize, by_promptness);
     makers.truncate(makers.len() - makers.len() / SPARED);
     let tails =
         last.tails.iter().map(|tail| tail.as_ref().map(|tail| holder(tail, tree, by_promptness)).transpose());
@@ -44,6 +39,17 @@ pub fn plan(
         }
     }
     Ok(orders)
+}
+
+/// A part lies on its maker's disk, so as many of each computer's agents make parts as the connections allow.
+fn makers(tree: &Tree, draw: usize, by_promptness: &[usize]) -> Vec<usize> {
+    let heads = Vec::from_iter(tree.computers());
+    let (stride, each) = (heads.len().div_ceil(MOST_MAKERS), (MOST_MAKERS / heads.len()).max(1));
+    let is_maker = |&rank: &usize| {
+        let head = tree.heads[rank] as usize;
+        rank - head < each && heads.binary_search(&head).is_ok_and(|at| at % stride == draw % stride)
+    };
+    by_promptness.iter().copied().filter(is_maker).collect()
 }
 
 /// The saved tail is shorter than the next part, so all of it goes into the first product.
@@ -65,4 +71,23 @@ fn divide(last: &Manifest, table: usize, new_rows: &BlockIndex, is_final: bool) 
 fn holder(tail: &Part, tree: &Tree, by_promptness: &[usize]) -> Result<usize, String> {
     let rank = by_promptness.iter().copied().find(|&rank| tail.piece.holders.contains(&tree.members[rank]));
     rank.ok_or_else(|| format!("no member holds {}", tail.piece.id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_sibling_makes_parts_unless_that_takes_too_many_connections() {
+        let count = |computers: u32, siblings: u32| {
+            let ranks = 0..computers * siblings;
+            let tree = Tree::by_computer(
+                ranks.clone().map(|it| it.to_string().into()).collect(),
+                ranks.clone().map(|it| [it].into_iter().collect()).collect(),
+                ranks.clone().map(|it| it - it % siblings).collect(),
+            );
+            makers(&tree, 0, &Vec::from_iter(ranks.map(|it| it as usize))).len()
+        };
+        assert_eq!([count(2, 6), count(30, 6), count(100, 6), count(600, 1)], [12, 120, 100, 120]);
+    }
 }
