@@ -9,6 +9,8 @@ use tidewarp_model::{Time, WorkerId};
 use crate::Garbled;
 
 const BLOCK_EVENTS: usize = 256;
+/// A smaller block holds its events as they are, since columns would cost it more time than their bytes are worth.
+const FEWEST_IN_COLUMNS: usize = 12;
 const WORD_BYTES: usize = size_of::<u64>();
 /// With a word to spare, so that any value can be taken from two.
 type Bits = [u64; BLOCK_EVENTS + 1];
@@ -23,28 +25,39 @@ pub struct Batch {
 
 /// Takes whole events of this size, which is a word at least.
 pub fn pack(events: &[u8], event_bytes: usize) -> Vec<u8> {
-    let (mut packed, mut bits) = (Vec::with_capacity(events.len() / 2 + 2 * event_bytes), [0; _]);
-    let [mut words, mut values] = [[0; BLOCK_EVENTS]; 2];
+    let plain_bytes = events.len().min(FEWEST_IN_COLUMNS * event_bytes);
+    let mut packed = Vec::with_capacity(1 + plain_bytes.max(events.len() / 2 + 2 * event_bytes));
     for block in events.chunks(BLOCK_EVENTS * event_bytes) {
         let count = block.len() / event_bytes;
-        let (words, values) = (&mut words[..count], &mut values[..count]);
         packed.push((count - 1) as u8);
-        for (start, overlap) in columns(event_bytes) {
-            for (word, event) in words.iter_mut().zip(block.chunks_exact(event_bytes)) {
-                *word = u64::from_le_bytes(*event[start..].first_chunk().expect("it is a word")) >> overlap;
-            }
-            let mask = words.iter().fold(0, |mask, word| mask | word ^ words[0]);
-            [mask, words[0] & !mask].into_iter().for_each(|word| write_sparse(word, &mut packed));
-            if mask != 0 {
-                values.fill(0);
-                for (run, fall) in runs(mask) {
-                    values.iter_mut().zip(&*words).for_each(|(value, word)| *value |= (word & run) >> fall);
-                }
-                packed.extend_from_slice(join(values, mask.count_ones(), &mut bits));
-            }
+        match count < FEWEST_IN_COLUMNS {
+            true => packed.extend_from_slice(block),
+            false => pack_columns(block, event_bytes, &mut packed),
         }
     }
     packed
+}
+
+/// Kept apart, so that a small batch does not pay for clearing its arrays.
+#[inline(never)]
+fn pack_columns(block: &[u8], event_bytes: usize, packed: &mut Vec<u8>) {
+    let ([mut words, mut values], mut bits) = ([[0; BLOCK_EVENTS]; 2], [0; _]);
+    let count = block.len() / event_bytes;
+    let (words, values) = (&mut words[..count], &mut values[..count]);
+    for (start, overlap) in columns(event_bytes) {
+        for (word, event) in words.iter_mut().zip(block.chunks_exact(event_bytes)) {
+            *word = u64::from_le_bytes(*event[start..].first_chunk().expect("it is a word")) >> overlap;
+        }
+        let mask = words.iter().fold(0, |mask, word| mask | word ^ words[0]);
+        [mask, words[0] & !mask].into_iter().for_each(|word| write_sparse(word, packed));
+        if mask != 0 {
+            values.fill(0);
+            for (run, fall) in runs(mask) {
+                values.iter_mut().zip(&*words).for_each(|(value, word)| *value |= (word & run) >> fall);
+            }
+            packed.extend_from_slice(join(values, mask.count_ones(), &mut bits));
+        }
+    }
 }
 
 pub fn unpack(packed: &[u8], event_bytes: usize) -> Result<Vec<u8>, Garbled> {
@@ -55,24 +68,35 @@ pub fn unpack(packed: &[u8], event_bytes: usize) -> Result<Vec<u8>, Garbled> {
 /// Replaces what `events` held.
 pub fn unpack_into(mut packed: &[u8], event_bytes: usize, events: &mut Vec<u8>) -> Result<(), Garbled> {
     events.clear();
-    let ([mut words, mut values], mut bits) = ([[0; BLOCK_EVENTS]; 2], [0; _]);
     while let Some(&last) = packed.split_off_first() {
         let (count, earlier) = (usize::from(last) + 1, events.len());
-        let (words, values) = (&mut words[..count], &mut values[..count]);
-        events.resize(earlier + count * event_bytes, 0);
-        for (start, overlap) in columns(event_bytes) {
-            let mask = read_sparse(&mut packed)?;
-            words.fill(read_sparse(&mut packed)?);
-            if mask != 0 {
-                let length = (count * mask.count_ones() as usize).div_ceil(8);
-                split(packed.split_off(..length).ok_or(Garbled)?, mask.count_ones(), &mut bits, values);
-                for (run, fall) in runs(mask) {
-                    words.iter_mut().zip(&*values).for_each(|(word, value)| *word |= value << fall & run);
-                }
+        if count < FEWEST_IN_COLUMNS {
+            events.extend_from_slice(packed.split_off(..count * event_bytes).ok_or(Garbled)?);
+        } else {
+            events.resize(earlier + count * event_bytes, 0);
+            unpack_columns(&mut packed, event_bytes, &mut events[earlier..])?;
+        }
+    }
+    Ok(())
+}
+
+#[inline(never)]
+fn unpack_columns(packed: &mut &[u8], event_bytes: usize, block: &mut [u8]) -> Result<(), Garbled> {
+    let ([mut words, mut values], mut bits) = ([[0; BLOCK_EVENTS]; 2], [0; _]);
+    let count = block.len() / event_bytes;
+    let (words, values) = (&mut words[..count], &mut values[..count]);
+    for (start, overlap) in columns(event_bytes) {
+        let mask = read_sparse(packed)?;
+        words.fill(read_sparse(packed)?);
+        if mask != 0 {
+            let length = (count * mask.count_ones() as usize).div_ceil(8);
+            split(packed.split_off(..length).ok_or(Garbled)?, mask.count_ones(), &mut bits, values);
+            for (run, fall) in runs(mask) {
+                words.iter_mut().zip(&*values).for_each(|(word, value)| *word |= value << fall & run);
             }
-            for (word, event) in words.iter().zip(events[earlier..].chunks_exact_mut(event_bytes)) {
-                *event[start..].first_chunk_mut().expect("it is a word") = (word << overlap).to_le_bytes();
-            }
+        }
+        for (word, event) in words.iter().zip(block.chunks_exact_mut(event_bytes)) {
+            *event[start..].first_chunk_mut().expect("it is a word") = (word << overlap).to_le_bytes();
         }
     }
     Ok(())
@@ -166,12 +190,13 @@ mod tests {
     #[test]
     fn events_of_any_size_come_back_and_cost_only_their_varying_bits() {
         for (seed, event_bytes) in (0..).zip((24..100).chain([1001])) {
-            for count in [0, 1, 2, 7, 64, 255, 256, 257, 600] {
+            for count in [0, 1, 2, 11, 12, 64, 255, 256, 257, 600] {
                 let (events, varying) = alike(seed, count, event_bytes);
                 let packed = pack(&events, event_bytes);
                 assert_eq!(unpack(&packed, event_bytes).unwrap(), events);
                 let headers = count.div_ceil(BLOCK_EVENTS) * (1 + 19 * event_bytes.div_ceil(WORD_BYTES));
-                assert!(packed.len() <= count * varying / 8 + headers);
+                let plain = Some(count % BLOCK_EVENTS).filter(|&it| it < FEWEST_IN_COLUMNS).unwrap_or(0);
+                assert!(packed.len() <= (count - plain) * varying / 8 + plain * event_bytes + headers);
             }
         }
     }
@@ -180,7 +205,7 @@ mod tests {
     fn a_block_that_is_cut_short_is_garbled_and_no_damage_panics() {
         for seed in 0..40 {
             let event_bytes = 24 + seed as usize;
-            let mut packed = pack(&alike(seed, 1 + seed as usize % 9, event_bytes).0, event_bytes);
+            let mut packed = pack(&alike(seed, 1 + seed as usize % 20, event_bytes).0, event_bytes);
             for position in 0..packed.len() {
                 assert!(position == 0 || unpack(&packed[..position], event_bytes).is_err());
                 packed[position] ^= mix(seed) as u8;
