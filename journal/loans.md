@@ -9,11 +9,11 @@ In ordinary nights one machine held 2 to 7 s of the critical path. Ten times the
 
 These are from four ordinary nights and one of ten times the city, with the old planner.
 
-- **Most unevenness passes.** In logarithms, a machine's share of busy time has a lasting spread of 0.08 to 0.13, and a passing one of 0.13 to 0.19. The passing part's correlation is 0.2 to 0.35 after 0.35 s, and about 0.1 or less after a second.
+- **Most unevenness passes.** In logarithms, a machine's share of busy time has a lasting spread of 0.08 to 0.13, and a passing one of 0.13 to 0.19. The passing part's correlation is 0.2 to 0.35 after 0.35 s, and in ordinary nights about 0.1 after a second.
   The best forecast of the next 1.5 s gives the recent capacity a weight of 0.3 to 0.45, and the remembered one the rest. Before, a surprise of over 0.25 was believed wholly and a lesser one not at all.
 - **In the large city a move cost far more than its bytes.** Two moves of walls, of about 5% of the tiles, each cost about 3 s, and a new grid 7 s, in a night of 85 s. A worker with over 15% of its budget in
   speculation undid it before a tile came or went. The median worker there holds 205 MB of 512, so nearly all did: 2,102 retreats, and up to 63% of a period's events undone.
-- **Planning took a fifth of a core or so** on the coordinator's machine, by the cost model's timings, since a new grid was worked out in every period.
+- **Planning took about 35 ms in each period** of the large city, by the cost model's timings, on the coordinator's machine, since a new grid was worked out in every period.
 
 ## The design
 
@@ -56,7 +56,7 @@ Like nights differ by a fifth, and the hosts were busy.
 - **We took spares for ideal borrowers.** They are the machines whose cores get stolen, and look idle. One took 35 tiles and then held 4.7 s of the path. Now only a machine with 0.9 of the median capacity borrows.
 - **We thought that a starved machine could keep a share in proportion.** Its cores go in bursts, and its neighbours wait however few tiles it has. Now the slowest seventh are discounted steeply, and at about half the usual speed
   a machine is emptied, at the deal too. That is a loss where a few machines are steadily half as fast, which we have not measured.
-- **The meter flattered a machine with few tiles,** by crediting its workers with a fixed cost of 0.4 that the system and the agent really pay. It now credits what the workers spent besides events.
+- **The meter flattered a machine with few tiles,** by crediting its workers with a fixed cost of 0.4 that the system and the agent really pay. In a grid it now credits what the workers spent besides events.
 - **We charged a plan 30 ms, and it costs about 0.2 s.** A tile's history is run again at both ends, and the giver is the machine that all are waiting for. Five plans a night spent what they gained.
 - **A whole worker's 13 tiles at once** were, we infer, more history than may travel, since ordinary nights had 20 to 90 retreats. A small plan's wave now has five.
 - **Links were priced alike in every city.** In the large one a pair of workers swaps 28 frames a second, and not 130. Prices now follow the LPs that a machine holds.

@@ -40,7 +40,7 @@ const ERROR_FOR_NOISE: f64 = 2.0;
 #[derive(Clone)]
 pub struct Balancer {
     settings: Settings,
-    scale: Scale,
+    scale: Option<Scale>,
     graph: Arc<TileGraph>,
     topology: Topology,
     demand: DemandMeter,
@@ -86,12 +86,12 @@ impl Balancer {
         let speed_test = if graph.has_map() { SpeedTest::Events } else { SpeedTest::TimedLoop };
         let diffusion = || Planner::Diffusion(Links::allowed(&graph, &topology, owners));
         let grid = GridPlanner::new(&graph, &topology, settings.cell);
-        let scale = grid.as_ref().map_or(Scale::USUAL, |it| it.scale);
+        let scale = grid.as_ref().map(|it| it.scale);
         Self {
             settings: settings.clone(),
             scale,
             demand: DemandMeter::new(graph.tiles(), settings.balancer),
-            capacity: CapacityMeter::new(&topology, speed_test, scale.fixed_cost()),
+            capacity: CapacityMeter::new(&topology, speed_test, scale),
             speeds: Speeds::new(hosts),
             bytes: vec![0; graph.tiles()],
             period: Period::new(&topology),
@@ -148,7 +148,8 @@ impl Balancer {
             self.period.virtual_span += load.virtual_span as f64 / loads.len() as f64;
             self.period.wall_ns += load.host.wall_ns as f64 / loads.len() as f64;
         }
-        let enough = PERIOD_NS * self.scale.period() * self.capacity.cores_each(&self.topology);
+        let enough =
+            PERIOD_NS * self.scale.map_or(1.0, Scale::period) * self.capacity.cores_each(&self.topology);
         self.period.virtual_span > 0.0 && self.period.work_ns.iter().any(|&ns| ns >= enough)
     }
 

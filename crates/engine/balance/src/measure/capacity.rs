@@ -6,7 +6,7 @@
 use crate::measure::TIMING_MEMORY;
 use crate::measure::median::{Recent, median};
 use crate::measure::ratio::Ratio;
-use crate::measure::scale::{FIXED_COST, LEAST_FIXED_COST};
+use crate::measure::scale::{FIXED_COST, LEAST_FIXED_COST, Scale};
 use crate::placement::topology::Topology;
 use crate::{HostSample, WorkerLoad};
 
@@ -71,7 +71,8 @@ pub enum SpeedTest {
 #[derive(Clone)]
 pub struct CapacityMeter {
     speed_test: SpeedTest,
-    fixed_cost: f64,
+    /// `None` unless the machines can form a grid.
+    scale: Option<Scale>,
     /// For each worker, the part of a core that it gets when it wants one.
     shares: Vec<Recent>,
     machines: Vec<Machine>,
@@ -91,10 +92,10 @@ struct Machine {
 }
 
 impl CapacityMeter {
-    pub fn new(topology: &Topology, speed_test: SpeedTest, fixed_cost: f64) -> Self {
+    pub fn new(topology: &Topology, speed_test: SpeedTest, scale: Option<Scale>) -> Self {
         Self {
             speed_test,
-            fixed_cost,
+            scale,
             shares: vec![Recent::default(); topology.workers()],
             machines: vec![Machine::default(); topology.machines.len()],
         }
@@ -116,10 +117,11 @@ impl CapacityMeter {
         let executed_ns =
             loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.executed_ns as f64).sum::<f64>();
         // Most of the fixed cost is the system's and the agent's. To credit workers with more than they spent would flatter a machine
-        // that has few tiles, and so win it back some that it cannot bear.
+        // that has few tiles, and so win it back some that it cannot bear. But diffusion never empties a machine, and would keep shedding.
+        let least = if self.scale.is_some() { LEAST_FIXED_COST } else { FIXED_COST };
         let besides_ns = loads.iter().map(|load| load.host.cpu_ns as f64).sum::<f64>() - executed_ns;
-        let fixed_ns = besides_ns.clamp(LEAST_FIXED_COST * executed_ns, FIXED_COST * executed_ns)
-            / self.machines.len() as f64;
+        let fixed_ns =
+            besides_ns.clamp(least * executed_ns, FIXED_COST * executed_ns) / self.machines.len() as f64;
         let note = |((machine, loads), speed): ((&mut Machine, &[WorkerLoad]), Option<f64>)| {
             let speed = speed.map_or(machine.speed(), |speed| speed / usual_speed);
             machine.speed.add(speed * weight, weight);
@@ -141,7 +143,7 @@ impl CapacityMeter {
             workers: Vec::new(),
             machines: Vec::new(),
             measured: Vec::new(),
-            fixed_cost: self.fixed_cost,
+            fixed_cost: self.scale.map_or(FIXED_COST, Scale::fixed_cost),
             is_saturated: Vec::new(),
             busiest: self.machines.iter().filter_map(|it| it.load.value()).reduce(f64::max).unwrap_or(1.0),
         };

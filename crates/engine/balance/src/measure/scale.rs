@@ -22,8 +22,6 @@ const MOST_USUAL_PERIODS: f64 = 6.0;
 pub struct Scale(f64);
 
 impl Scale {
-    pub const USUAL: Self = Self(1.0);
-
     pub fn of(graph: &TileGraph, topology: &Topology) -> Self {
         Self((graph.sizes.iter().sum::<f64>() / topology.machines.len() as f64 / USUAL_LPS).max(1.0))
     }
