@@ -56,7 +56,7 @@ Like nights differ by a fifth, and the hosts were busy.
 - **We took spares for ideal borrowers.** They are the machines whose cores get stolen, and look idle. One took 35 tiles and then held 4.7 s of the path. Now only a machine with 0.9 of the median capacity borrows.
 - **We thought that a starved machine could keep a share in proportion.** Its cores go in bursts, and its neighbours wait however few tiles it has. Now the slowest seventh are discounted steeply, and at about half the usual speed
   a machine is emptied, at the deal too. That is a loss where a few machines are steadily half as fast, which we have not measured.
-- **The meter flattered a machine with few tiles,** by crediting its workers with a fixed cost of 0.4 that the system and the agent really pay. It now credits what the workers spent besides events.
+- **The meter flattered a machine with few tiles,** by crediting its workers with a fixed cost of 0.4 that the system and the agent really pay. In a grid it now credits what the workers spent besides events.
 - **We charged a plan 30 ms, and it costs about 0.2 s.** A tile's history is run again at both ends, and the giver is the machine that all are waiting for. Five plans a night spent what they gained.
 - **A whole worker's 13 tiles at once** were, we infer, more history than may travel, since ordinary nights had 20 to 90 retreats. A small plan's wave now has five.
 - **Links were priced alike in every city.** In the large one a pair of workers swaps 28 frames a second, and not 130. Prices now follow the LPs that a machine holds.
