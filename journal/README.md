@@ -49,6 +49,10 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [foresight](foresight.md) | What does a study's last loading foretell of the next? |
 | [hops](hops.md) | What does a hop between machines cost, and how much of that is ours? |
 | [where time goes](where-time-goes.md) | What do 100 machines do during a night and a study, and how far is that from their limit? |
+| [speed-at-the-limits](speed-at-the-limits.md) | How fast is the night with 600 agents, at ten times the size, and under faults? |
+| [siblings](siblings.md) | How do several agents on one computer work as one machine? |
+| [loans](loans.md) | How is a slow machine relieved by a small move? |
+| [fewer-bytes](fewer-bytes.md) | Where do a night's bytes and packets go, and what makes them fewer? |
 | [walls](walls.md) | Can compact regions follow the rush? |
 | [night-time](night-time.md) | Which of a dozen ways to shorten the night gained anything? |
 | [worker-life](worker-life.md) | How can a worker's process serve again, with nothing of its past? |
@@ -80,6 +84,7 @@ The open ones are listed under the [known issues](../README.md#known-issues), an
 | [eviction](eviction.md) | When is a machine that is alive left out? |
 | [slow-is-not-dead](slow-is-not-dead.md) | How is a slow disk, store or core told from a dead one? |
 | [last-try](last-try.md) | When is a run blamed for lost coordinators? |
+| [cheap-faults](cheap-faults.md) | What does a fault cost, and which faults cost far more? |
 | [restarts](restarts.md) | Where does the time of a loss go, and how does a machine leave without one? |
 | [churn](churn.md) | Which machines are worth their risk, and how often should a failing run save? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |

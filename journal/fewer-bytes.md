@@ -110,3 +110,8 @@ A slow night has more checkpoints and moves, and so more bytes.
 - Two thirds of the packets carry frames, and follow the relay's timer.
 - Pending events are two thirds of a saved state. Packed as frames are, in three classes, they would by our estimate take a quarter off it, which is 1% of a night's cost. That needs a new stored format, so it was not built.
 - Each control message is acknowledged by a packet of its own, since those connections go one way. That is about 60,000 a night.
+
+## Small batches
+
+On a quiet machine, the columns cost PHOLD with no locality a sixth of its time: 7.45 s against 6.38 for 192 workers, by medians of seven. Its frames hold two events, and each paid for clearing 6 kB and for a mask of many runs.
+A block of under twelve events now goes as it is. In the tests' build, in turn, that case took 9.4, 9.6 and 9.7 s, against 10.8, 10.8 and 11.2 with columns throughout, and 9.6, 10.0 and 10.1 at `7c27b665`. Twelve is a guess, and what it costs the main job in bytes was not measured.

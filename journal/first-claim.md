@@ -55,3 +55,7 @@ The table's second row shows the "night with a small budget that waits for GVT w
 - **One size of share for the whole run,** set by the coordinator from the most senders that any worker has, would let one hub shrink everyone's. It was not built.
 - **Parts by need were at first no better than equal ones.** We blamed bursts on quiet channels, and spare shares did cut the retreats from 165 to 32. But a log of the waiting workers showed that most were held by their own room, which was mostly undone work and fossils. Spare memory had been collected only at 100%, and the new hold is at 70%.
 - **Larger shares filled the outboxes.** They had been flushed early only when a share was full, so seven tests of the budget failed. They are now also flushed at 1% of the budget.
+
+## On a hundred machines
+
+Ten times the city [finished three times of three](speed-at-the-limits.md#the-limits), with no crawl.

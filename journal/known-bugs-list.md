@@ -168,7 +168,7 @@ The stage `crowd` broke two checks in one of three runs. Neither is traced, and 
 
 ## Left by the second fixes
 
-The second batch of fixes took most rows above off the list. Each has its file in [bugs](bugs/). These are what it left or found. Three have been mended since: [the slow disk](bugs/repair-turns-late-from-a-slow-disk.md), [the list](bugs/list-omits-the-run-of-a-returning-guest.md) and [the finish](bugs/finish-is-not-on-every-host.md). The rest have no test.
+The second batch of fixes took most rows above off the list. Each has its file in [bugs](bugs/). These are what it left or found. [The list](bugs/list-omits-the-run-of-a-returning-guest.md) and [the finish](bugs/finish-is-not-on-every-host.md) have been mended since, and [the slow disk](bugs/repair-turns-late-from-a-slow-disk.md) in part. The rest have no test.
 
 - **A disk that turns slow.** On crowded cores, 6 of 20 tries left 483 to 572 of 879 parts on a disk that turned slow after the repair chose it. Before the fix it was all 879. The cause is not traced. Looking again when a slow disk recovers did not help.
   `test_a_repair_turns_from_a_disk_that_proves_slow_once_it_has_been_chosen` demands that the repair turns at all, and counts as an expected failure if half the parts or more stay. A guess is that a disk counts as slow only against the median, which crowding raises.
@@ -184,3 +184,14 @@ The second batch of fixes took most rows above off the list. Each has its file i
 - **A finish that some host lacks.** Seeds 7770000175 and 7770001884, of 4,000 fresh ones, fail as the known case does. The rest passed.
 
 **What the batch cost the main job.** On 32 quiet cores, in the tests' build and alternately, it took 23.4 and 22.9 s, against 22.7 and 22.9 s before. That is 638 and 628 core-seconds against 617 twice. All four had the pinned digests.
+
+## Four seeds that are not traced
+
+None has a wrong row. The first three also fail at `7c27b665`. Other changes to the engine may hide any of them.
+
+| seed | what goes wrong |
+|---|---|
+| 730098 | A disturbed coordinator stops a run for "no copy is left of the last manifest", though a sound machine that it does not hear has one |
+| 8810001025 | A lone run is not given a guest, just after a new record's first coordinator takes office |
+| 8810001508 | An agent still counts bad files once every run is whole |
+| 500000003172 | Two runs' allotments overlap for no reason, when three restart together after a power cut. It has siblings, and may be new |

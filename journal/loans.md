@@ -82,6 +82,8 @@ So a plan's cost now follows what it corrects, but the gain in time is about a t
 
 Three things changed after those trials, by the cost model alone: a machine is discounted from 0.75 of the median and not 0.65, a plan looks 2 s ahead and not 1.2, and a fast spare is tried as the taker of a whole place.
 
+[The final nights](speed-at-the-limits.md#the-targets) have those changes, with the other work of that time.
+
 The cost model's steady, unequal machines are a case that the old planner suits better, since that model charges a new grid almost nothing. A first run there gains about 1.2 times, where it gained 1.25.
 
 ## What stands in the way

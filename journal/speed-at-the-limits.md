@@ -9,3 +9,71 @@ One machine has no packets and no stolen cores, and a night is held by the slowe
 3. Does the night with 600 agents get through a power loss, a pause, a one-way cut and a power cut on all?
 4. What does each change of this round gain there, alternating with `7c27b665`?
 5. Are the audited verdicts on a bridge, a closure and a placebo right in the main job's city, and what do they cost?
+
+One cluster answered all of them. Its machines had two cores each, and their hosts drifted: the unchanged build's calm night took from 9.8 to 15.9 s within two hours. Every finished night had the pinned digests.
+Ten times the city always had `b421e3489882230a`, which no sequential run has checked.
+
+## The targets
+
+These are release builds of `2001f07b` and `7c27b665`, with agents of their own on the same machines, in turn. First nights on fresh agents are given apart.
+
+| case | target | `2001f07b` | `7c27b665` | |
+|---|---|---|---|---|
+| Six agents on each machine, against one | 1.3 times | 11.0, 12.5, 13.0 s against 10.2, 12.8, 11.4: **1.1 times** | 51.2, 33.5 s against 10.5: 3.2 times and more | Met |
+| The ordinary night | 0.75 of the time | 10.2, 11.3, 11.2, 10.1, 10.2, 9.8 s: **0.83** | 13.7, 11.3, 12.2, 12.3, 9.8, 12.3 | Missed |
+| Its core-seconds | 0.85 | 757, 774, 766, 741, 723, 732: **0.92** | 821, 808, 825, 814, 747, 806 | Missed |
+| Ten times the city, against its core-seconds for each core | 1.4 times | 82.7, 93.2, 89.6 s: **2.2, 2.3, 2.1** | 88.1, 94.2, 99.2 s: 2.1, 2.1, 2.2 | Missed |
+| A fault every ten seconds, against a calm night | 1.4 times | 22.2, 18.0 s against 11.0, 10.2, 10.4: **2.1 and 1.7** | 28.1, 25.8 s against 14.0, 12.8, 10.2: 2.2 and 2.0 | Missed |
+| The first night, with one agent on each machine | | 17.3 s | 15.9 s | Slower, in one pair |
+| With six | | 17.2 s | | |
+
+- The older build's nights of 600 agents were timed 100 minutes earlier, and not in turn with the newer one's. Each had a recovery with no fault. During the newer build's nights of 100 agents, its 600 stood idle beside them.
+- The best nights of both builds are level, at 9.8 s. The gain is in the nights when some host starves its machine.
+- Ten times the city takes 0.95 of the time and 0.93 of the core-seconds, so the ratio of those has not moved. It moves 3 or 4 million LPs, and not 23.
+- A third pair of nights began as the faults ended, had no recovery, and still took 16.5 and 15.1 s. So some of the faults' cost was the hosts'. On calmer hosts the older build had taken [1.33 times](cheap-faults.md).
+
+Three things changed after `2001f07b`, and were not run on those machines. Batches of under twelve events are no longer packed. More siblings make parts on a small cluster. And a run with no grid has its earlier measure of capacity again.
+
+[Siblings](siblings.md), [loans](loans.md), [fewer bytes](fewer-bytes.md) and [cheap faults](cheap-faults.md) say what each change gained by itself.
+[Where the time goes](where-time-goes.md#with-siblings-and-loans) has the tables, and what stands in the way.
+
+## The limits
+
+**Ten times the city keeps its pace.** It finished three times of three. From 06:00 to 10:00 its slowest line of progress, of about two seconds, showed 162 to 168 million events a second, against means of 254 to 286.
+The older build also finished three times, but its slowest lines showed 72, 5 and 0. Twenty times the city was not tried.
+
+**The night with 600 agents gets through four faults.** Each night met a machine's power loss and return, a pause, a one-way cut, and then a power cut on all, which dropped unsynced writes. They took 50.5, 41.6 and 48.2 s, with one recovery for each fault.
+Most of that follows the power cut, after which the agents were off for 3 s. Another night ended in 17.6 s, after three faults and before its power cut.
+
+## What a step waits for
+
+We joined a traced night of `7c27b665` to the samples of every machine's cores. The critical path stays on one machine for 100 to 300 ms, and then goes to another. Over the stays of more than 70 ms, which were 3.1 s:
+
+| share of the cores | workers | agent | packets and the rest of the system | stolen | idle |
+|---|---|---|---|---|---|
+| The machine that holds the path | 46% | 12% | 24% | 9% | 9% |
+| All machines | 33% | 7% | 15% | 4% | 41% |
+
+So the machine on the path is full, and over a third of it goes on packets and saving. A lead of three steps is about 20 ms, and cannot ride out such a stay. A move costs about as long as the stay lasts.
+
+We guessed that the machine which is behind could make its steps cheaper. Its neighbours' events are all there already, so it could run two steps in one sweep at no risk, and send half the packets.
+Each of 24 nights drew its own switches, which are in `54b7a877`. These are the effects by a regression with a term for drift. The build was the tests' own, and its night took 10.7 s.
+
+| switch | seconds, ± 0.7 | packets, thousands, ± 90 | frames, millions, ± 0.06 | |
+|---|---|---|---|---|
+| A worker that is behind all its neighbours takes two steps at once | +0.6 | +150 | +0.13 | Removed |
+| So does one that has just been released | +0.7 | +170 | -0.70 | Removed |
+| A batch waits up to 12 ms for workers that are running | +1.5 | +90 | +0.10 | Removed |
+| No quick acknowledgements | +0.4 | +50 | | Removed |
+| Reno in place of the machines' BBR | +1.3 | +50 | | Removed |
+| **The window opens at once while nothing is undone** | -1.3 | -110 | | Kept, in part |
+
+**The guess was wrong.** A quarter fewer frames saved no packet, since batches leave by their timer of 4 ms and not by the step. To wait longer for them lost, as it had before.
+
+The last switch cannot gain as much as the table says. A night's first half-second was spent waiting for GVT, because the window grew by an eighth of what each round showed. With the switch, GVT's part of the path fell from 0.47 to 0.26 s by medians.
+The trial also began with a wider window, which was not kept, and what is left was not timed alone.
+
+## Wrong turns of the method
+
+- Up to seven sets of idle agents shared the machines for a while, and may have slowed all the trials of that time.
+- Cells of 2 by 2 tiles sent 191 GB in the large city, against 152 with the usual 3 by 3. Larger cells were not tried.

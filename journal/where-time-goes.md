@@ -114,3 +114,36 @@ The work is that of the quiet day: 776 core-seconds. But there were 2.0 million 
 The last machine had 0.4 of the mean's work, and 23% of its cores withheld. Release 0.6 took 19.5 to 24.6 s in the same minutes.
 
 So [what stands in the way](#what-stands-in-the-way) is as before, and its fourth point matters most: every step waits for whichever machine is being starved, and an eighth of the cores withheld doubles the night.
+
+## With siblings and loans
+
+These are release builds, on one cluster of 100 machines, and each is a median night of [those that took turns](speed-at-the-limits.md#the-targets). The limit is still about 2.9 s. Disks had 1% or less throughout.
+
+| | phase | seconds | half had finished | 90% | the last | workers | agents | sending | stolen | idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **100 agents, at `7c27b665`: 12.2 s** | To the first event | 0.33 | 0.33 | 0.33 | 0.33 | 8% | 4% | 7% | 2% | 78% |
+| | Simulating and saving | 11.57 | 10.89 | 11.34 | 11.52 | 28% | 8% | 14% | 3% | 47% |
+| | The last checkpoint and the copy | 0.32 | 0.32 | 0.32 | 0.32 | 3% | 6% | 9% | 3% | 79% |
+| **At `2001f07b`: 10.2 s** | To the first event | 0.53 | 0.53 | 0.53 | 0.53 | 5% | 3% | 3% | 2% | 85% |
+| | Simulating and saving | 8.72 | 8.36 | 8.49 | 8.58 | 34% | 7% | 14% | 2% | 41% |
+| | The last checkpoint and the copy | 0.95 | 0.92 | 0.95 | 0.95 | 1% | 8% | 7% | 2% | 80% |
+| **600 agents, at `7c27b665`: 33.5 s** | To the first event | 1.07 | 1.07 | 1.07 | 1.07 | 4% | 7% | 5% | 3% | 79% |
+| | Until a needless recovery | 24.36 | 23.77 | 23.87 | 23.95 | 16% | 13% | 22% | 5% | 44% |
+| | The rest | 8.11 | 7.94 | 8.06 | 8.10 | 7% | 14% | 15% | 5% | 59% |
+| **At `2001f07b`: 12.5 s** | To the first event | 0.65 | 0.65 | 0.65 | 0.65 | 5% | 7% | 5% | 1% | 81% |
+| | Simulating and saving | 10.95 | 10.65 | 10.74 | 10.80 | 28% | 11% | 14% | 2% | 44% |
+| | The last checkpoint and the copy | 0.94 | 0.91 | 0.94 | 0.94 | 1% | 11% | 8% | 2% | 77% |
+| **Ten times the city, at `2001f07b`: 89.6 s** | To the first event | 1.10 | 0.95 | 1.07 | 1.10 | 33% | 5% | 5% | 2% | 54% |
+| | Simulating and saving | 86.26 | 83.49 | 83.81 | 84.88 | 41% | 9% | 16% | 5% | 29% |
+| | The last checkpoint and the copy | 2.25 | 2.03 | 2.17 | 2.25 | 4% | 6% | 5% | 2% | 83% |
+
+The older night of 600 agents is the better of two, and was not in turn with the others. Its phases are cut at its recovery, by our reading of its log.
+
+There is no long tail. In the newer nights the last machine had 0.1 to 0.5 of the mean's work, so it was only keeping step. A night sends 9.0 GB in 0.95 million packets, where it sent 12.3 in 1.3 million.
+The newer build's two ends took 0.4 s longer in those nights, and its rounds 55 ms against 37. Its coordinator was on a machine with about 40% of its cores stolen, which is our guess at the cause. Nothing moves a coordinator off such a machine.
+
+### What stands in the way now
+
+1. **The cores are busy for 4.9 s however evenly they are loaded,** and twice the limit is 5.8. The two ends add 1.1 to 1.5 s. So even with no waiting at all, the night would miss twice the limit.
+2. **The waiting is for a machine that is full for a quarter of a second,** and then for another. [The trace](speed-at-the-limits.md#what-a-step-waits-for) shows that. It is too short for a move and too long for the lead.
+3. **In the large city the cores are busy for 57 s,** of which 14 go on sending 153 GB. The target of 1.4 times is 60 s, so it leaves no room for any waiting. In each such night one machine still held 12 to 17 s of the path.
