@@ -10,7 +10,7 @@ One machine has no packets and no stolen cores, and a night is held by the slowe
 4. What does each change of this round gain there, alternating with `7c27b665`?
 5. Are the audited verdicts on a bridge, a closure and a placebo right in the main job's city, and what do they cost?
 
-One cluster answered all of them. Its machines had two cores each, and their hosts drifted: the unchanged build's calm night took from 9.8 to 15.9 s within two hours. Every finished night had the pinned digests.
+One cluster answered all of them. Its machines had two cores each, and their hosts drifted: the unchanged build's calm night took from 9.8 to 14.0 s within two hours. Every finished night had the pinned digests.
 Ten times the city always had `b421e3489882230a`, which no sequential run has checked.
 
 ## The targets
@@ -28,9 +28,9 @@ These are release builds of `2001f07b` and `7c27b665`, with agents of their own 
 | With six | | 17.2 s | | |
 
 - The older build's nights of 600 agents were timed 100 minutes earlier, and not in turn with the newer one's. Each had a recovery with no fault. During the newer build's nights of 100 agents, its 600 stood idle beside them.
-- The best nights of both builds are level, at 9.8 s. The gain is in the nights when some host starves its machine.
+- The best nights of both builds are level, at 9.8 s. The ratios are of medians, and by means the time is 0.88. The older build's slow nights had one machine on the path for up to 3.9 s, against 1.9, so we take the gain to be mostly the balancer's.
 - Ten times the city takes 0.95 of the time and 0.93 of the core-seconds, so the ratio of those has not moved. It moves 3 or 4 million LPs, and not 23.
-- A third pair of nights began as the faults ended, had no recovery, and still took 16.5 and 15.1 s. So some of the faults' cost was the hosts'. On calmer hosts the older build had taken [1.33 times](cheap-faults.md).
+- A third pair of nights began as the faults ended, had no recovery, and still took 16.5 and 15.1 s. That may be the hosts, or the faults' after-effects. The calm nights were timed afterwards. Earlier in the day the older build had taken [1.33 times](cheap-faults.md).
 
 Three things changed after `2001f07b`, and were not run on those machines. Batches of under twelve events are no longer packed. More siblings make parts on a small cluster. And a run with no grid has its earlier measure of capacity again.
 
@@ -76,4 +76,4 @@ The trial also began with a wider window, which was not kept, and what is left w
 ## Wrong turns of the method
 
 - Up to seven sets of idle agents shared the machines for a while, and may have slowed all the trials of that time.
-- Cells of 2 by 2 tiles sent 191 GB in the large city, against 152 with the usual 3 by 3. Larger cells were not tried.
+- Cells of 2 by 2 tiles sent 191 GB in the large city, against 152 with the usual 3 by 3, though that night also had a recovery and twice the moves. Larger cells were not tried.

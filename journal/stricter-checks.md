@@ -101,3 +101,15 @@ No second reader has checked these.
   It no longer shows that the allowance is enough at the town's own pace.
 - `a_speed_outlasts_its_agent_changes_no_result_and_is_corrected_by_runs` demanded that an agent's file still had the speed that it was given. An agent rightly lowers that to 35% while other programs fill its cores, so the test takes exactly that too.
   Its run must still end within 90 s, and did not in five of seven tries with three copies and a compiler on two cores. It has eight cores to itself in `scripts/test.sh`, and takes 29 s there.
+
+## A second reading of the changes that came with loans and siblings
+
+| test | judgement |
+|---|---|
+| A comparison's and a ranking's deadline | Stricter on the figures. It no longer shows progress within 12 s, or five seeds |
+| A study's deadline | **Weaker.** Holds set its pace, so it no longer shows that the time allowed for the outputs suffices at the town's own pace |
+| The planner's bounds on neighbours | Weaker, since loans add links by design. The new bounds were set after the figures were seen |
+| Tiles that must fetch inputs | Justified, but it no longer covers the default start |
+| The seeds' mark of a new grid | Justified. It is now demanded only of runs that are twelve times as long |
+| A speed that outlasts its agent | Rightly corrected. It would miss a needless drop to exactly 35% |
+| The repair that turns from a slow disk | Its first form is as strict as before. **The second cannot fail for not turning,** so it does not guard its fix |

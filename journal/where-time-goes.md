@@ -139,8 +139,8 @@ These are release builds, on one cluster of 100 machines, and each is a median n
 
 The older night of 600 agents is the better of two, and was not in turn with the others. Its phases are cut at its recovery, by our reading of its log.
 
-There is no long tail. In the newer nights the last machine had 0.1 to 0.5 of the mean's work, so it was only keeping step. A night sends 9.0 GB in 0.95 million packets, where it sent 12.3 in 1.3 million.
-The newer build's two ends took 0.4 s longer in those nights, and its rounds 55 ms against 37. Its coordinator was on a machine with about 40% of its cores stolen, which is our guess at the cause. Nothing moves a coordinator off such a machine.
+There is no long tail. The last machine had 0.1 to 1.2 of the mean's work, and ended with the others. A whole night sends 10.0 to 10.5 GB, where it sent 12.1 to 12.4.
+The newer build's two ends took 0.4 s longer in those nights, and its rounds 53 ms against 37. Its coordinator was on a machine with about 40% of its cores stolen, which is our guess at the cause. Nothing moves a coordinator off such a machine.
 
 ### What stands in the way now
 
