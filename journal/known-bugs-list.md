@@ -195,3 +195,8 @@ None has a wrong row. The first three also fail at `7c27b665`. Other changes to 
 | 8810001025 | A lone run is not given a guest, just after a new record's first coordinator takes office |
 | 8810001508 | An agent still counts bad files once every run is whole |
 | 500000003172 | Two runs' allotments overlap for no reason, when three restart together after a power cut. It has siblings, and may be new |
+
+## A member of etcd that stalled after a snapshot
+
+`a_member_that_cannot_reach_its_peers_is_kept_and_outlasts_a_pause_of_one` failed once in a whole run of the tests. One member had been cut off for 65 s, and another was paused as it came back.
+Its disk shows that it got the leader's snapshot, but the two then made no write in 90 s. The test passed 24 times of 24 afterwards, each within 4 s of the member's return. The cause is not traced, and the test is unchanged.

@@ -77,3 +77,18 @@ The trial also began with a wider window, which was not kept, and what is left w
 
 - Up to seven sets of idle agents shared the machines for a while, and may have slowed all the trials of that time.
 - Cells of 2 by 2 tiles sent 191 GB in the large city, against 152 with the usual 3 by 3, though that night also had a recovery and twice the moves. Larger cells were not tried.
+
+## One machine is not all as fast
+
+These are release builds on 32 quiet cores, in turn, five times each. Their digests of events agreed.
+
+| | `7c27b665`, seconds | `03804d3d`, seconds | by medians |
+|---|---|---|---|
+| The main job | 21.4, 21.0, 21.1, 21.0, 20.8 | 21.1, 21.5, 21.3, 21.2, 20.9 | 1.01 |
+| Chicago Sketch | 0.87, 0.85, 0.88, 0.80, 0.88 | 0.87, 0.89, 0.82, 0.87, 0.85 | 0.99 |
+| `phold-no-locality`, 192 workers | 5.90, 5.65, 5.87, 5.82, 5.74 | 5.69, 5.61, 5.69, 5.78, 5.10 | 0.98 |
+| The same, 24 workers | 1.20, 1.21, 1.18, 1.25, 1.21 | 1.27, 1.31, 1.27, 1.49, 1.30 | **1.08** |
+| `phold-all-remote`, 16 cores | 2.08, 1.47, 2.08, 1.93, 1.59 | 2.16, 1.71, 1.97, 2.13, 2.12 | **1.10** |
+| `phold-dense`, 16 cores | 2.17, 2.17, 2.79, 2.08, 2.04 | 2.53, 2.19, 2.44, 2.07, 2.48 | **1.13** |
+
+So PHOLD on one machine is about a tenth slower, though only the fourth row's ranges lie apart. We suspect the [columns](fewer-bytes.md), which gain nothing where frames never leave the machine. Sending those as they are has not been tried.
