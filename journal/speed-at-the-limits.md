@@ -92,3 +92,5 @@ These are release builds on 32 quiet cores, in turn, five times each. Their dige
 | `phold-dense`, 16 cores | 2.17, 2.17, 2.79, 2.08, 2.04 | 2.53, 2.19, 2.44, 2.07, 2.48 | **1.13** |
 
 So PHOLD on one machine is about a tenth slower, though only the fourth row's ranges lie apart. We suspect the [columns](fewer-bytes.md), which gain nothing where frames never leave the machine. Sending those as they are has not been tried.
+
+## Three audited verdicts
