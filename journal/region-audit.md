@@ -31,7 +31,7 @@ On the 50 noisiest links, 20 hours were found twice in 20, and 100 hours 19 time
 
 ## What it costs
 
-An audit is ten loadings of all the trips, ten of the region, and searches for a sample. In the trial it took 1.24 times those ten whole loadings. On the main job's city that should be 3.7 core-hours for each round, where a verdict took 2 to 3 in all. **That has not been measured at full size.**
+An audit is ten loadings of all the trips, ten of the region, and searches for a sample. In the trial it took 1.24 times those ten whole loadings. On the main job's city that should be 3.7 core-hours for each round, where a verdict took 2 to 3 in all. [At full size](speed-at-the-limits.md#three-audited-verdicts) a bridge's verdict then cost 7.4 in all.
 Every further round has another audit. So the default budget rose from 50 to 70 billion links, which is room for three.
 
 [The evidence](../docs/evidence/verdicts.md#regions) has the results on new networks.

@@ -94,3 +94,12 @@ These are release builds on 32 quiet cores, in turn, five times each. Their dige
 So PHOLD on one machine is about a tenth slower, though only the fourth row's ranges lie apart. We suspect the [columns](fewer-bytes.md), which gain nothing where frames never leave the machine. Sending those as they are has not been tried.
 
 ## Three audited verdicts
+
+The study took 493 s at `7c27b665`, on the same machines. That build then ranked the first, second and fourth of [the ten drawn projects](ten-verdicts.md), with default options. [The figures](../docs/evidence/performance.md#with-the-audit) are with the evidence.
+The ranking was stopped and resumed five times, to let the nights have the machines, and it met four power cuts on all while it was stopped. It ran for 58 minutes.
+
+- **The bridge is right.** The independent routing on empty roads gave 8.0 hours again. It was one of the two that the old check had disputed, so that check was at fault there.
+- **The placebo is right, and cost nearly twice as much as the bridge.** Its noise is judged against an effect of nothing, so its seeds were doubled and it was audited twice. That is open.
+- **The closure did not finish.** Its effect was still growing after 20 iterations, and it had just begun twenty more.
+
+An audit's own cost was not separated. The bridge cost 3.1 core-hours with none, on another day. `truth.py` was not run.
